@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 )
 
 // In the stories of this file, time passes while messages are late or nothing is served.
@@ -104,4 +106,67 @@ func idsOutlastOutages(s *Story) {
 		s.seen(r.code() == "UNAVAILABLE" || r.N == int64(99-len(outages)), "D3 D18", "%s after its first attempt, a payment gave %v", at(s.rec.now()-began), r)
 	}
 	s.talk(p, "D3 D18", fmt.Sprintf("BALANCE b => [[%d 0]]", len(outages)+1))
+}
+
+// slowLeader makes the leader's links thin, and then lets its store and its log run only now and then. The last is done at two sites.
+func slowLeader(s *Story) {
+	s.begin()
+	s.mark(Mark{Kind: "other-keys"})
+	var bulky atomic.Bool
+	bulky.Store(true)
+	for gw := range entries { // together about 8 Mbit/s
+		s.load.spawn("setup", gw, patient, func(c *Client) {
+			if sleep(.05); bulky.Load() {
+				value := make([]byte, 40_000)
+				c.rnd.Read(value)
+				s.answers(times(1, "SET", "bulky", string(value)), patient)
+			}
+		})
+	}
+	losesLead := func(leader, why string) {
+		s.lastFault, s.lastText = s.rec.now(), why
+		_, moved := s.await(10, func(st *Status) bool { return st.Writable && st.Leader != leader })
+		s.seen(moved, "D87", "%s still leads after 10 s of %s", leader, why)
+		s.note("%s: status showed the lead's move within %s", why, at(s.rec.now()-s.lastFault))
+		s.serve(8, "B5 D87")
+	}
+	sleep(4)
+	leader := s.leader()
+	var links []string
+	for _, site := range without(sites, leader) {
+		links = append(links, "throttle "+leader+" "+site+" 3")
+	}
+	s.fault(links...)
+	losesLead(leader, "links of 3 Mbit/s")
+	s.fault("heal")
+	bulky.Store(false)
+	s.rejoin(5, "D4")
+
+	resume := s.stutter(s.leader()+"/store-0", .9, .1)
+	s.serve(15, "B5 D87")
+	resume()
+	s.rejoin(5, "D4")
+
+	s.shrink("sea", "sjc", "dal")
+	s.spaced()
+	leader = s.leader()
+	resume = s.stutter(leader+"/log", .09, .01)
+	losesLead(leader, "a log that runs for a tenth of the time")
+	resume()
+	s.finish("B14")
+}
+
+// stutter stops a process and lets it run in turn, for so many seconds each, until the function that it returns is called.
+func (s *Story) stutter(name string, stopped, running float64) (resume func()) {
+	var done atomic.Bool
+	pid := s.process(name).Pid
+	s.lastFault, s.lastText = s.rec.now(), name+" began to stutter"
+	go func() {
+		for ; !done.Load() && !s.ended.Load(); sleep(running) {
+			syscall.Kill(pid, syscall.SIGSTOP)
+			sleep(stopped)
+			syscall.Kill(pid, syscall.SIGCONT)
+		}
+	}()
+	return func() { done.Store(true) }
 }

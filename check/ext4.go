@@ -16,7 +16,7 @@ const (
 )
 
 // beginOnExt4 is begin, with each place on an ext4 file system in a file. It needs root.
-func (s *Story) beginOnExt4() {
+func (s *Story) beginOnExt4(settings ...string) {
 	s.up()
 	s.down()
 	for _, place := range slices.Concat(sites, entries) {
@@ -25,7 +25,7 @@ func (s *Story) beginOnExt4() {
 		s.shell("mount", "-o", "loop", dir+".ext4", dir)
 		s.mounts = append(s.mounts, dir)
 	}
-	s.begin("log_size=16MiB")
+	s.begin(append(settings, "log_size=16MiB")...)
 }
 
 func (s *Story) remount(place string) {
@@ -42,15 +42,7 @@ func powerCutOnExt4(s *Story) {
 		voters := s.status().Voters
 		s.must("D44", "store add chi --no-wait")
 		sleep(1 + 3*s.rnd.Float64())
-		dark := slices.Concat(voters, entries)
-		for _, place := range dark {
-			s.dropUnsynced(place)
-		}
-		s.fault(each("kill", dark...)...)
-		for _, place := range dark {
-			s.remount(place)
-		}
-		s.fault(each("start", dark...)...)
+		s.cutPower(slices.Concat(voters, entries)...)
 		s.resume(3, "")
 		s.rejoin(len(voters), "D9")
 	}
@@ -176,4 +168,56 @@ func failingExt4(s *Story) {
 	s.rejoin(5, "D4")
 	s.finish("B14")
 	s.scrub("B13 B14")
+}
+
+// slowPartsExt4 gives the leader a slow disk. Then, at three sites and at two, a disk hangs while a huge write crosses a link far under min_link_rate.
+func slowPartsExt4(s *Story) {
+	s.beginOnExt4()
+	s.mark(Mark{Kind: "other-keys"})
+	slow := s.leader()
+	s.lastFault, s.lastText = s.rec.now(), "a disk whose syncs take up to 0.6 s at "+slow
+	for range 16 {
+		s.whileHung(slow, func() { sleep(.6) })
+		sleep(.02)
+	}
+	st := s.status()
+	s.seen(st.Leader != slow, "D87", "%s still leads after 10 s with a slow disk", slow)
+	s.serve(0, "B5 D87")
+	s.rejoin(5, "D4")
+
+	for round, lost := range [][]string{w("sea sjc"), nil, w("dal"), nil} {
+		s.shrink(lost...)
+		st := s.settle(len(s.status().Voters))
+		followers, hung := without(st.Voters, st.Leader), st.Leader
+		if len(followers) == 2 {
+			hung = followers[1]
+		}
+		for _, other := range without(st.Voters, followers[0]) {
+			s.fault("throttle " + followers[0] + " " + other + " 2")
+		}
+		p, huge := s.connect(0), cmd("MSET")
+		for _, key := range w("a b c d") {
+			value := make([]byte, 900_000)
+			s.rnd.Read(value)
+			huge = append(huge, "huge-"+key, string(value))
+		}
+		answer := make(chan Reply, 1)
+		go func() { answer <- p.ask(huge...) }()
+		sleep([]float64{.3, 4}[round%2])
+		s.whileHung(hung, func() {
+			s.lastFault, s.lastText = s.rec.now(), "a hung disk at "+hung+", while a huge write crossed the thin links of "+followers[0]
+			s.expect(3, 90*sec, "D87", s.working())
+			waited := s.rec.now() - s.lastFault
+			s.note("%s: writes went on within %s, and that one got %s", s.lastText, at(waited), clip((<-answer).String(), 60))
+		})
+		s.fault("heal")
+		s.rejoin(len(st.Voters), "D4")
+	}
+	s.finish("B14")
+}
+
+func (s *Story) whileHung(place string, meanwhile func()) {
+	s.tellDisk(place, freeze, 0)
+	defer s.tellDisk(place, thaw, 0)
+	meanwhile()
 }

@@ -95,7 +95,9 @@ type Feed struct {
 	postings   []Posting // posting number n is at n-1
 	statements map[string][]accountStep
 	byID       map[string][]Posting // of the command that made the id, and not those of its later CAPTURE, RELEASE or expiry
+	byRef      map[string][]int64   // the numbers of the postings
 	firstSent  map[string]*Op
+	raise      Mark    // when format 9 became active, and the last posting before that. Both are 0 in a new cluster
 	seen       []bound // by this moment, a client knew of this posting
 	unsent     []bound // until this moment, the command of this posting had not been sent
 }
@@ -104,9 +106,12 @@ var verbsWithIDs = w("TRANSFER HOLD POST ADJUST ALTER")
 
 // feed judges a story in which the feed was read: see promises.md, "The ledger".
 func (j *Judge) feed() {
-	f := &Feed{Judge: j, statements: map[string][]accountStep{}, byID: map[string][]Posting{}, firstSent: map[string]*Op{}}
+	f := &Feed{Judge: j, statements: map[string][]accountStep{}, byID: map[string][]Posting{}, byRef: map[string][]int64{}, firstSent: map[string]*Op{}}
+	for _, m := range j.marks("raise") {
+		f.raise = *m
+	}
 	for _, o := range j.Ops {
-		if o.Kind == "feed" && o.Phase == "audit" {
+		if unwrapResend(o); o.Kind == "feed" && o.Phase == "audit" {
 			f.postings = append(f.postings, postingsOf(o)...)
 		}
 		if slices.Contains(verbsWithIDs, o.name()) && f.firstSent[o.Cmds[0][1]] == nil {
@@ -119,10 +124,12 @@ func (j *Judge) feed() {
 	f.findBounds()
 	for _, o := range j.Ops {
 		switch name := o.name(); {
+		case o.outcome() == refused && slices.Contains(o.Cmds[0], resent): // which is sent only once
+			f.madeOnce(o)
 		case !decided(o):
 		case o.Kind == "feed":
 			f.page(o)
-		case name == "STATEMENT":
+		case listsPostings(o):
 			f.statement(o)
 		case asksOfThePast(o):
 			f.pastAccount(o)
@@ -134,6 +141,22 @@ func (j *Judge) feed() {
 	}
 	for _, ops := range byObj(j.Ops, func(o *Op) bool { return o.Kind == "wallet" }) {
 		f.wallet(ops)
+	}
+	f.coverage()
+}
+
+// coverage counts the uses of the newer features, so that a promise about one holds only where the record has it.
+func (f *Feed) coverage() {
+	for _, o := range f.Ops {
+		if o.Kind != "wallet" || !decided(o) {
+			continue
+		}
+		code := o.reply().code()
+		for promise, words := range map[string][]string{"D75": w("UPTO BY LATE DRAWS HOLDS"), "D76": w("LIMIT CEILING"), "D77": w("FIND ASC AFTER"), "D78": cmd(resent)} {
+			if slices.ContainsFunc(words, func(word string) bool { return word == code || code == "" && slices.Contains(o.Cmds[0], word) }) {
+				f.checked("seen", promise)
+			}
+		}
 	}
 }
 
@@ -155,7 +178,8 @@ func (f *Feed) replay() (whole bool) {
 			}
 			f.statements[account] = append(f.statements[account], next)
 		}
-		id := p.fields["id"]
+		id, ref := p.fields["id"], p.fields["ref"]
+		f.byRef[ref] = append(f.byRef[ref], p.number)
 		if sent := f.firstSent[id]; sent != nil && (sent.name() != "HOLD" || p.fields["kind"] == "hold") {
 			f.byID[id] = append(f.byID[id], p)
 		}
@@ -276,11 +300,7 @@ func asksOfThePast(o *Op) bool { return o.name() == "ACCOUNT" && len(o.Cmds[0]) 
 // pastAccount judges ACCOUNT with AT. The load gives only the cursors of receipts, and their times.
 func (f *Feed) pastAccount(o *Op) {
 	c, r := o.Cmds[0], o.reply()
-	time, upTo := parseCursor(c[3])
-	if upTo == 0 {
-		upTo = int64(sort.Search(len(f.postings), func(i int) bool { return f.postings[i].time >= time }))
-	}
-	steps := f.statements[c[1]]
+	steps, upTo := f.statements[c[1]], f.postingsUpTo(c[3])
 	last, _ := stepsIn(steps, upTo, upTo)
 	right := r.T == '_'
 	if last >= 0 {
@@ -292,26 +312,50 @@ func (f *Feed) pastAccount(o *Op) {
 	}
 }
 
+func listsPostings(o *Op) bool { return o.name() == "STATEMENT" || o.name() == "FIND" }
+
+// statement judges STATEMENT and FIND.
 func (f *Feed) statement(o *Op) {
 	c, page := o.Cmds[0], postingsOf(o)
-	steps := f.statements[c[1]]
-	if f.checked("statement"); (o.reply().code() == "NOACCOUNT") != (steps == nil) {
-		f.found("statement", o.Call, "the account has %d postings: %v", len(steps), o)
+	named, _ := options(c[2:])
+	length, number := len(f.byRef[c[1]]), func(i int) int64 { return f.byRef[c[1]][i] }
+	if steps := f.statements[c[1]]; c[0] == "STATEMENT" {
+		length, number = len(steps), func(i int) int64 { return steps[i].number }
 	}
+	if f.checked("statement"); o.reply().code() != map[bool]string{true: "NOACCOUNT"}[c[0] == "STATEMENT" && length == 0] {
+		f.found("statement", o.Call, "the feed has %d such postings: %v", length, o)
+	}
+	upTo := func(n int64) int { return sort.Search(length, func(i int) bool { return number(i) > n }) }
 	least, most := f.window(o.Call, o.Ret)
-	if i := slices.Index(c, "BEFORE"); i > 0 {
-		_, before := parseCursor(c[i+1])
-		least, most = min(least, before-1), min(most, before-1)
+	if before := named["BEFORE"]; before != "" {
+		limit := f.postingsUpTo(before)
+		if strings.Contains(before, "-") {
+			limit--
+		}
+		least, most = min(least, limit), min(most, limit)
 	}
-	first, last := stepsIn(steps, least, most)
-	for newest := first; newest <= last; newest++ {
+	first := upTo(f.postingsUpTo(named["AFTER"]))
+	for end := upTo(least); end <= upTo(most); end++ {
 		var want []Posting
-		for i := newest; i >= 0 && int64(len(want)) < atoi(c[3]); i-- {
-			want = append(want, f.postings[steps[i].number-1])
+		for n := range min(end-first, int(atoi(named["COUNT"]))) {
+			i := end - 1 - n
+			if named["ASC"] != "" {
+				i = first + n
+			}
+			want = append(want, f.postings[number(i)-1])
 		}
 		if slices.EqualFunc(page, want, Posting.equal) {
 			return
 		}
 	}
-	f.found("statement", o.Call, "it is not the account's part of the feed up to any posting from %d to %d: %v", least, most, o)
+	f.found("statement", o.Call, "it is not that part of the feed up to any posting from %d to %d: %v", least, most, o)
+}
+
+// postingsUpTo counts the postings up to a cursor, or before a time.
+func (f *Feed) postingsUpTo(moment string) int64 {
+	time, number := parseCursor(moment)
+	if number == 0 {
+		return int64(sort.Search(len(f.postings), func(i int) bool { return f.postings[i].time >= time }))
+	}
+	return number
 }

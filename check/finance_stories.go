@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/sha256"
 	"encoding/csv"
 	"fmt"
 	"maps"
@@ -13,7 +14,8 @@ import (
 // A closing is what XINFO BOUNDS said just before a fault, and the files that were exported through that fault.
 type closing struct {
 	until, newest, closedUntil int64 // until is the time of the newest posting, so the period before it has ended
-	postings, balances         string
+	postings, balances, totals string
+	seal                       *string // as it was printed
 }
 
 // books exports and audits under load, each time through the loss of the leader. The files are compared with the final feed.
@@ -29,18 +31,24 @@ func books(s *Story) {
 		if c.until, c.newest = parseCursor(bounds.field("newest")); c.newest == 0 || c.closedUntil == 0 {
 			s.abandon("XINFO BOUNDS gave %v", bounds)
 		}
+		c.totals, c.seal = fmt.Sprint(s.work, "/totals", i, ".csv"), new(string)
 		closings = append(closings, c)
 		var jobs sync.WaitGroup
 		for promise, command := range map[string]string{
 			"D66": "export postings " + c.postings + " --until " + itoa(c.until),
 			"D67": "export balances " + c.balances + " --at " + itoa(c.until),
 			"D69": "audit --work " + s.work + "/audit.partial",
+			"D77": "export totals " + c.totals + " --by-prefix : --until " + itoa(c.until),
+			"D83": "seal",
 		} {
 			jobs.Add(1)
 			go func() {
 				defer jobs.Done()
 				out, ok := s.operate("", command+" --quiet")
 				s.seen(ok, promise, "`holdout %s` failed: %s", command, out)
+				if command == "seal" {
+					*c.seal = strings.TrimSpace(out)
+				}
 			}()
 		}
 		sleep(.1 * s.rnd.Float64())
@@ -54,6 +62,7 @@ func books(s *Story) {
 	feed := s.finalFeed()
 	for _, c := range closings {
 		s.checkClosing(c, feed)
+		s.checkSeal(*c.seal)
 	}
 	s.reconcile()
 }
@@ -96,6 +105,7 @@ func (s *Story) checkClosing(c closing, feed []Posting) {
 			}
 		}
 	}
+	s.checkTotals(readCSV(c.totals), feed[:end])
 	for _, row := range readCSV(c.balances) {
 		if !s.seen(maps.Equal(row, want[row["account"]]), "D67", "the balances at %d have %v, and the feed gives %v", c.until, row, want[row["account"]]) {
 			return
@@ -103,6 +113,61 @@ func (s *Story) checkClosing(c closing, feed []Posting) {
 		delete(want, row["account"])
 	}
 	s.seen(len(want) == 0, "D67", "the balances at %d lack %d accounts", c.until, len(want))
+}
+
+// checkTotals compares the totals of a period from the first posting with that period's postings.
+func (s *Story) checkTotals(rows []map[string]string, period []Posting) {
+	want := map[string]int64{}
+	for _, p := range period {
+		add := func(side, column string, sign int64) {
+			group, _, _ := strings.Cut(p.fields[side], ":")
+			want[p.fields["asset"]+" "+group+" "+column] += atoi(p.fields["amount"])
+			want[p.fields["asset"]+" "+group+" closing"] += sign * atoi(p.fields["amount"])
+		}
+		switch p.fields["kind"] {
+		case "open":
+			add("to", "opened", 1)
+		case "transfer", "capture":
+			add("to", "credits", 1)
+			add("from", "debits", -1)
+		}
+	}
+	got := map[string]int64{}
+	for _, row := range rows {
+		for _, column := range w("opening opened credits debits closing") {
+			got[row["asset"]+" "+row["group"]+" "+column] += atoi(row[column])
+		}
+	}
+	for _, totals := range []map[string]int64{got, want} {
+		maps.DeleteFunc(totals, func(_ string, n int64) bool { return n == 0 })
+	}
+	s.seen(maps.Equal(got, want), "D77", "the totals are %v, and the feed gives %v", got, want)
+}
+
+// checkSeal computes a seal from the bytes that XRANGE gives, and has the command check it and a false one.
+func (s *Story) checkSeal(seal string) {
+	cursor, printed, _ := strings.Cut(seal, ":")
+	var hash [sha256.Size]byte
+	p := s.connect(0)
+	defer p.Close()
+	for from := "-"; from != "("+cursor; {
+		page := p.ask("XRANGE", "postings", from, cursor, "COUNT", "5000").A
+		if len(page) == 0 {
+			s.abandon("the seal %q names no posting", seal)
+		}
+		for _, item := range page {
+			var fields []string
+			for _, field := range item.A[1].A {
+				fields = append(fields, field.S)
+			}
+			hash, from = sha256.Sum256(fmt.Appendf(hash[:], "*2\r\n%s%s", bulk(item.A[0].S)[0], encode(fields))), "("+item.A[0].S
+		}
+	}
+	s.seen(printed == fmt.Sprintf("%x", hash), "D83", "the seal is %s, and the feed gives %x", seal, hash)
+	s.must("D83", "seal --quiet --check "+seal)
+	hash[0]++
+	out, ok := s.operate("", fmt.Sprintf("seal --quiet --check %s:%x", cursor, hash))
+	s.seen(!ok, "D83", "a false seal was confirmed: %s", out)
 }
 
 // readCSV gives each row's cells by the names of their columns. Empty cells are left out, and a file that cannot be read has no rows.

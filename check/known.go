@@ -64,9 +64,13 @@ var breaks = map[string]string{
 
 // openBugs reads the known issues, and gives the bugs that break each promise. Those that are not in the list above are under "".
 func openBugs() map[string][]string {
-	text, err := os.ReadFile(root + "/docs/known-issues.md")
-	if err != nil {
-		fail("the known issues are not in", root+"/docs/known-issues.md: set ROOT to the project's folder")
+	var text []byte
+	for _, page := range []string{"/docs/known-issues.md", "/docs/guarantees.md"} { // the second has the limits of the fault model
+		more, err := os.ReadFile(root + page)
+		if err != nil {
+			fail("the known issues are not in", root+page+": set ROOT to the project's folder")
+		}
+		text = append(text, more...)
 	}
 	open := map[string][]string{}
 	for _, m := range regexp.MustCompile(`journal/bug-([\w-]+)\.md`).FindAllStringSubmatch(string(text), -1) {
@@ -93,7 +97,6 @@ var ownTests = map[string]string{
 	"D34": "`TestClients` in internal/lab/clients, and `TestSentinelClientsFindAnotherGateway` and `TestHAProxyFindsAnotherGateway` in internal/lab/acceptance",
 	"D40": "`TestOnlyAClearMinorityIsDiscarded` and `TestADisputeStaysOpenUntilAllItsPartiesAgree` in internal/lognode/scrub, and `TestBackupRestoreAndScrub` in internal/lab/acceptance",
 	"D52": "`TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/net/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/auth/certs",
-	"D63": "`TestACursorThatIsTrimmedOrGivenUpGetsNoSilentGapFromTheCache` in internal/gateway/feed",
 	"D64": "`TestNoReaderOfTheFeedSeesOrPassesAGap` in internal/lognode/postingquery, and `TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered` in internal/lab/acceptance",
 	"D71": "`TestTheLedgerBeginsAtTheRaiseAndOlderIDsStillReplay` and `TestOpenHoldsKeepTheirDeadlinesThroughAnUpgradeAndABackupOfTheRelease` in internal/lab/upgrades",
 	"D72": "`TestTheFoldersAndTheBackupOfEachFormatAreRead` in internal/lab/golden, and `TestTheActiveFormatOutlivesEveryKindOfLoss` in internal/lab/upgrades",

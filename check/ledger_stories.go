@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,7 +21,7 @@ func ledgerSelftestScene(s *Story) {
 	s.start()
 	s.load = &Load{s: s, prefix: "e0:"}
 	s.load.startWallets()
-	sleep(6)
+	sleep(12)
 	s.load.stop()
 	s.seen(s.load.auditFeed(), "D55", "the feed could not be read")
 }
@@ -139,4 +140,68 @@ func ledgerCatchUp(s *Story) {
 	}
 	checkPump("D70")
 	s.finish("B1 D70")
+}
+
+// ledgerHistory races for the refunds of payments while their ids are forgotten and leaders die. Then their postings lapse too.
+func ledgerHistory(s *Story) {
+	const payments, price = 300, 400
+	s.idle("id_retention=10s", "posting_retention=60s")
+	commands, readings := times(1, w("OPEN shop 0 UNLIMITED")...), [][]string(nil)
+	for i := range int64(payments) {
+		readings = append(readings, cmd("ACCOUNT", "buyer"+itoa(i)))
+		commands = append(commands, cmd("OPEN", "buyer"+itoa(i), itoa(price)), cmd("POST", "order"+itoa(i), "LEGS", "buyer"+itoa(i), "shop", itoa(price)))
+	}
+	receipts, paidAt := s.connect(0).all(commands...), s.rec.now()
+	cursor := func(i int64) string { return receipts[2+2*i].field("cursor") }
+	seal, _ := s.operate("", "seal --quiet")
+
+	var refunded, unsure, smallestExcess [payments]atomic.Int64
+	var forgotten atomic.Int64
+	s.load = &Load{s: s}
+	for n := range 60 {
+		s.load.spawn("refund", n%3, patient, func(c *Client) {
+			i, amount := c.rnd.Int63n(payments), 1+c.rnd.Int63n(40)
+			refund := slices.Concat(cmd("POST", c.l.unique("back"), "REFUND", "order"+itoa(i)), oneOf(c, nil, cmd("AT", cursor(i)), cmd("AT", cursor(i))))
+			o := c.do("", append(refund, "LEGS", "shop", "buyer"+itoa(i), itoa(amount)))
+			switch code := o.reply().code(); {
+			case o.outcome() == unknown:
+				unsure[i].Add(amount)
+			case code == "":
+				refunded[i].Add(amount)
+			case code == "EXCEEDS" && (smallestExcess[i].Load() == 0 || amount < smallestExcess[i].Load()):
+				smallestExcess[i].Store(amount)
+			case code == "NOORIGINAL":
+				forgotten.Add(1)
+				s.seen(!slices.Contains(refund, "AT") && o.Ret > paidAt+9*sec, "D79", "%v", o)
+			}
+		})
+	}
+	s.killLeaders(6)
+	s.load.stop()
+	p, exhausted := s.connect(1), 0
+	for i, r := range p.all(readings...) {
+		back, least, excess := atoi(r.field("available")), refunded[i].Load(), smallestExcess[i].Load()
+		s.seen(back <= price && least <= back && back <= least+unsure[i].Load() && (excess == 0 || back+excess > price), "D75 D79",
+			"buyer%d paid %d and has %v. Refunds of %d were acknowledged, %d are unknown, and one of %d got EXCEEDS", i, price, r, least, unsure[i].Load(), excess)
+		if excess > 0 {
+			exhausted++
+		}
+	}
+	if exhausted == 0 || forgotten.Load() == 0 {
+		s.abandon("%d payments were refunded in full, and %d refunds met a forgotten id", exhausted, forgotten.Load())
+	}
+	s.talk(p, "D79", "LOOKUP order0 => nil", "OPEN other 5 => 1", "TRANSFER order0 other shop 5 => 0",
+		"POST late REFUND order0 AT "+cursor(0)+" LEGS shop buyer0 "+itoa(price)+" => EXCEEDS", "POST crossed REFUND order1 AT "+cursor(2)+" LEGS shop buyer1 1 => NOORIGINAL")
+	s.must("D83", "seal --quiet --check "+seal)
+
+	for end := s.rec.now() + 120*sec; p.ask("XREAD", "COUNT", "1", "STREAMS", "postings", cursor(0)).code() != "TRIMMED"; sleep(1) {
+		if s.rec.now() > end {
+			s.abandon("no posting lapsed")
+		}
+	}
+	s.seen(s.rec.now() > paidAt+59*sec, "D63 D79", "a posting lapsed after %s, and not 60 s", at(s.rec.now()-paidAt))
+	s.talk(p, "D63 D77 D79", "STATEMENT buyer0 AFTER "+cursor(0)+" => TRIMMED", "FIND any AFTER "+cursor(0)+" => TRIMMED", "ACCOUNT buyer0 AT "+cursor(0)+" => TRIMMED",
+		"POST lapsed REFUND order0 AT "+cursor(0)+" LEGS shop buyer0 1 => NOORIGINAL")
+	out, ok := s.operate("", "seal --quiet --check "+seal)
+	s.seen(!ok, "D83", "a seal was confirmed without its postings: %s", out)
 }

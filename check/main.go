@@ -120,7 +120,7 @@ func playAll(patterns []string) (vs []*Verdict) {
 				file := filepath.Join(out, stories[i].name+".json")
 				os.Remove(file)
 				c := exec.Command(self, "--play", itoa(int64(i)), itoa(int64(base+500*slot)), out)
-				if slices.Contains(w("full-disks power-cut-ext4 full-ext4 failing-ext4"), stories[i].name) { // what it mounts is seen by it alone, and ends with it
+				if name := stories[i].name; name == "full-disks" || strings.HasSuffix(name, "-ext4") { // what it mounts is seen by it alone, and ends with it
 					c = exec.Command("unshare", append(cmd(ownMounts()), c.Args...)...)
 				}
 				c.Stdout, c.Stderr = os.Stderr, os.Stderr

@@ -24,7 +24,7 @@ func (f *Feed) wallet(ops []*Op) {
 		} else {
 			sent[c[0]+" "+c[1]] = c
 		}
-		if decided(o) && c[0] != "STATEMENT" && !asksOfThePast(o) && c[0] != "OPEN" {
+		if decided(o) && !listsPostings(o) && !asksOfThePast(o) && c[0] != "OPEN" {
 			waiting = append(waiting, f.question(o))
 		}
 	}
@@ -32,12 +32,17 @@ func (f *Feed) wallet(ops []*Op) {
 	f.repeats(ops)
 
 	model, open := newWallet(), []question(nil)
-	ask := func(next int64) { // the model's state lasts until the posting of this number
+	ask := func(next, nextTime int64) { // the model's state lasts until the posting of this number
+		since := model.now
 		for ; len(waiting) > 0 && waiting[0].least < next; waiting = waiting[1:] {
 			open = append(open, waiting[0])
 		}
 		open = slices.DeleteFunc(open, func(q question) bool {
-			explained := f.explains(&model, q.Op)
+			model.old = q.Call < f.raise.From
+			explained := slices.ContainsFunc([]int64{since, nextTime}, func(now int64) bool { // a day may begin in between
+				model.now = now
+				return f.explains(&model, q.Op)
+			})
 			if !explained && q.most < next {
 				f.found("rules", q.Call, "no state after postings %d to %d explains %v", q.least, q.most, q.Op)
 			}
@@ -50,7 +55,8 @@ func (f *Feed) wallet(ops []*Op) {
 			rest = rest[1:]
 			continue
 		}
-		ask(p.number)
+		ask(p.number, p.time)
+		model.now, model.old = p.time, p.number <= f.raise.N
 		c := commandOf(p, sent)
 		if c == nil {
 			f.found("feed", 0, "nobody asked for %v", p)
@@ -63,10 +69,10 @@ func (f *Feed) wallet(ops []*Op) {
 			f.found("rules", 0, "`%s` should have given %s%v, and the feed has %v", strings.Join(c, " "), d.refusal(), d.postings, rest[:max(1, len(got))])
 			return
 		}
-		d.commit()
+		d.commit(p.cursor)
 		rest = rest[len(got):]
 	}
-	ask(forever)
+	ask(forever, f.postings[len(f.postings)-1].time)
 }
 
 func (f *Feed) question(o *Op) question {
@@ -99,12 +105,14 @@ func (f *Feed) explains(model *wallet, o *Op) bool {
 	c, r := o.Cmds[0], o.reply()
 	f.checked("rules")
 	got, want := pairs(r), map[string]string{}
-	if c[0] == "ACCOUNT" || c[0] == "LOOKUP" {
+	if c[0] == "HOLDS" {
+		return listsHolds(model, c, r)
+	} else if c[0] == "ACCOUNT" || c[0] == "LOOKUP" {
 		if want = model.read(c); want == nil {
 			return r.T == '_'
 		}
 	} else if d := model.try(c); r.T == '-' {
-		return slices.Contains(d.refusals, "ERR") && r.code() == "ERR" || d.refusal() == r.code()
+		return slices.Contains(c, resent) && d.refusal() != "" || slices.Contains(d.refusals, "ERR") && r.code() == "ERR" || d.refusal() == r.code()
 	} else if d.refusal() != "" || len(d.postings) > 0 {
 		return false
 	} else {
@@ -113,12 +121,42 @@ func (f *Feed) explains(model *wallet, o *Op) bool {
 	if postings := f.byID[c[1]]; r.T == '*' && postings != nil {
 		want["cursor"], want["time"] = postings[0].cursor, itoa(postings[0].time)
 	}
+	return has(got, want)
+}
+
+func has(got, want map[string]string) bool {
 	for name, value := range want {
 		if got[name] != value {
 			return false
 		}
 	}
 	return true
+}
+
+func listsHolds(model *wallet, c []string, r Reply) bool {
+	if _, exists := model.accounts[c[1]]; !exists {
+		return r.code() == "NOACCOUNT"
+	}
+	return r.T == '*' && slices.EqualFunc(r.A, model.holds(c), func(item Reply, id string) bool {
+		want := model.read(cmd("LOOKUP", id))
+		want["refundable"] = ""
+		return len(item.A) == 2 && item.A[0].S == id && has(pairs(item.A[1]), want)
+	})
+}
+
+// resent stands among the options of a POST that was sent in a MULTI with RESEND.
+const resent = "(RESEND)"
+
+// unwrapResend makes such a MULTI look like its one POST, with that POST's reply or the error of EXEC.
+func unwrapResend(o *Op) {
+	if o.Kind != "wallet" || o.name() != "MULTI" {
+		return
+	}
+	var raw []string
+	if r := o.reply(); r.T != 0 {
+		raw = cmd(strings.TrimPrefix(o.Raw[3], "*2\r\n+OK\r\n"))
+	}
+	o.Cmds, o.Raw = [][]string{slices.Insert(slices.Clone(o.Cmds[2]), 2, resent)}, raw
 }
 
 // repeats checks that an id has one outcome, and that a receipt says truly whether it is a repeat.

@@ -1,20 +1,23 @@
 package main
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // This file says what the ledger's commands mean. It was written from their description alone, and not from the engine.
 // It leaves out overflows, which the load never comes near.
 
-// refusalOrder is the order in which refusals outrank each other.
-var refusalOrder = w("NOACCOUNT WRONGASSET NOHOLD SETTLED NOORIGINAL BLOCKED EXCEEDS NOFUNDS NOTEMPTY ERR")
+// refusalOrder is the order in which refusals outrank each other. Of those that it leaves out, the first one met is given.
+var refusalOrder = w("NOACCOUNT WRONGASSET NOHOLD SETTLED NOORIGINAL BLOCKED EXCEEDS")
 
 type walletAccount struct {
 	available, held int64
 	floor           string // a number, or "none"
 	asset, state    string
+	limits
 }
 
 type accountPair struct{ from, to string }
@@ -24,20 +27,30 @@ type walletID struct {
 	answer map[string]string // which a repeat gets too
 	lookup map[string]string // the fields of LOOKUP that never change
 	state  string
+	cursor string // of its first posting
+	old    bool   // it was decided before format 9
 
 	isHold, expires bool
 	hold            accountPair
 	left, drawn     int64
 	endedBy         string // the verb that ended a hold
 	endAmount       int64
+	counted         bool  // in the payer's sums, when it was granted
+	day             int64 // on which it was
+	paidInAll       int64 // LOOKUP's paid
+	refundedInAll   int64
 
 	first          accountPair
 	paid, refunded map[accountPair]int64 // paid is nil unless it is an original
+	ofHold         string                // the hold whose bound its refunds share
 }
 
 type wallet struct {
 	accounts map[string]walletAccount
 	ids      map[string]walletID
+	open     map[string]bool // the ids of the holds that are open
+	now      int64           // in Unix milliseconds
+	old      bool            // format 9 is not active yet
 }
 
 // A draft is one command's work on a wallet, which does not change until the draft is committed.
@@ -50,11 +63,26 @@ type draft struct {
 	answer   map[string]string // a receipt's fields, or an integer under ""
 }
 
-func newWallet() wallet { return wallet{map[string]walletAccount{}, map[string]walletID{}} }
+func newWallet() wallet {
+	return wallet{accounts: map[string]walletAccount{}, ids: map[string]walletID{}, open: map[string]bool{}}
+}
 
-func (d *draft) commit() {
+// commit is given the cursor of the draft's first posting.
+func (d *draft) commit(cursor string) {
 	maps.Copy(d.base.accounts, d.accounts)
-	maps.Copy(d.base.ids, d.ids)
+	for id, r := range d.ids {
+		r.cursor = cmp.Or(r.cursor, cursor)
+		if d.base.ids[id], d.base.open[id] = r, true; r.state != "held" {
+			delete(d.base.open, id)
+		}
+	}
+}
+
+func (d *draft) id(name string) walletID {
+	if r, changed := d.ids[name]; changed {
+		return r
+	}
+	return d.base.ids[name]
 }
 
 func (d *draft) account(name string) walletAccount {
@@ -77,7 +105,7 @@ func (d *draft) refusal() string {
 			return code
 		}
 	}
-	return ""
+	return cmp.Or(d.refusals...)
 }
 
 // options reads the keywords of a command up to LEGS, and returns what follows that.
@@ -87,7 +115,7 @@ func options(words []string) (named map[string]string, legs []string) {
 		switch word := words[i]; word {
 		case "LEGS":
 			return named, words[i+1:]
-		case "KEEP", "FORCE", "UNLIMITED":
+		case "KEEP", "FORCE", "UNLIMITED", "LATE", "DRAWS", "ASC", resent:
 			named[word] = "yes"
 		default:
 			i++
@@ -121,6 +149,11 @@ func (wa *wallet) try(c []string) *draft {
 	case verb == "ALTER":
 		d.alter(c)
 	}
+	if parts := int64(len(d.postings)); parts > 1 && !wa.old {
+		for i, p := range d.postings {
+			p["part"], p["parts"] = itoa(int64(i+1)), itoa(parts)
+		}
+	}
 	return d
 }
 
@@ -129,6 +162,7 @@ func (d *draft) remember(id string, answer map[string]string) {
 	if r.answer, d.answer = answer, answer; r.state == "" {
 		r.state = "posted"
 	}
+	r.old = d.base.old
 	d.ids[id] = r
 }
 
@@ -173,7 +207,14 @@ func (d *draft) checkEnds(p accountPair, force bool) {
 func (d *draft) checkDebit(name string, amount int64) {
 	a := d.account(name)
 	d.refuseIf(a.state == "nodebit", "BLOCKED")
-	d.refuseIf(amount > 0 && a.floor != "none" && a.available-amount < atoi(a.floor), "NOFUNDS")
+	d.refuseIf(amount > max(0, a.funds()), "NOFUNDS")
+}
+
+func (a walletAccount) funds() int64 {
+	if a.floor == "none" {
+		return forever
+	}
+	return a.available - atoi(a.floor)
 }
 
 func (d *draft) open(c []string) {
@@ -186,8 +227,9 @@ func (d *draft) open(c []string) {
 	if named["UNLIMITED"] != "" {
 		a.floor = "none"
 	}
+	a.setLimits(named, d.base.now)
 	d.accounts[c[1]], d.shared, d.answer = a, nil, map[string]string{"": "1"}
-	d.emit(map[string]string{"kind": "open", "to": c[1], "amount": c[2], "floor": a.floor, "state": a.state}, "to")
+	d.emit(a.withLimits(map[string]string{"kind": "open", "to": c[1], "amount": c[2], "floor": a.floor, "state": a.state}), "to")
 }
 
 func (d *draft) alter(c []string) {
@@ -201,56 +243,72 @@ func (d *draft) alter(c []string) {
 	if state := named["STATE"]; state != "" {
 		a.state = state
 	}
-	d.accounts[c[2]] = a
-	d.emit(map[string]string{"kind": "alter", "to": c[2], "floor": a.floor, "state": a.state}, "to")
+	a.setLimits(named, d.base.now)
+	d.accounts[c[2]], d.shared["memo"] = a, named["MEMO"]
+	d.emit(a.withLimits(map[string]string{"kind": "alter", "to": c[2], "floor": a.floor, "state": a.state}), "to")
 	d.remember(c[1], map[string]string{"balance": itoa(a.available)})
 }
 
-func firstLeg(p accountPair, amount int64, legs int, memo string) map[string]string {
-	return map[string]string{"from": p.from, "to": p.to, "amount": itoa(amount), "legs": itoa(int64(legs)), "memo": memo}
+func (d *draft) firstLeg(p accountPair, amount int64, legs int) map[string]string {
+	return map[string]string{"from": p.from, "to": p.to, "amount": itoa(amount), "legs": itoa(int64(legs)), "memo": d.shared["memo"], "ref": d.shared["ref"]}
 }
 
 func (d *draft) hold(c []string) {
-	named, _ := options(c[5:])
-	p, amount := accountPair{c[2], c[3]}, atoi(c[4])
-	d.shared["memo"] = named["MEMO"]
-	d.checkEnds(p, false)
-	d.checkDebit(p.from, amount)
-	d.move("hold", p, amount)
-	d.ids[c[1]] = walletID{
-		state: "held", isHold: true, expires: named["EX"] != "", hold: p, first: p, left: amount, lookup: firstLeg(p, amount, 1, named["MEMO"]),
+	p, amount, rest, upTo := accountPair{c[2], c[3]}, atoi(c[4]), c[5:], c[4] == "UPTO"
+	if payer := d.account(p.from); upTo {
+		amount, rest = max(1, min(atoi(c[5]), payer.funds(), payer.allowance(d.base.now), d.account(p.to).room())), c[6:]
 	}
-	d.remember(c[1], map[string]string{"": itoa(d.account(p.from).available)})
+	named, _ := options(rest)
+	d.shared["memo"], d.shared["ref"] = named["MEMO"], named["REF"]
+	d.reserve(p, amount)
+	payer := d.account(p.from)
+	d.ids[c[1]] = walletID{
+		state: "held", isHold: true, expires: named["EX"] != "", hold: p, first: p, left: amount, lookup: d.firstLeg(p, amount, 1),
+		counted: payer.counts(), day: payer.day,
+	}
+	if d.remember(c[1], map[string]string{"": itoa(payer.available)}); upTo {
+		d.remember(c[1], map[string]string{"balance": itoa(payer.available), "amount": itoa(amount)})
+	}
 }
 
-// openHold gives a hold that a POST or an ADJUST names, and refuses the command if it is not open.
-func (d *draft) openHold(id string) walletID {
+// reserve is what a HOLD or an ADJUST adds.
+func (d *draft) reserve(p accountPair, amount int64) {
+	if amount > 0 {
+		d.checkEnds(p, false)
+		d.checkDebit(p.from, amount)
+		d.spend(p.from, amount, true)
+		d.checkCredit(p.to, amount)
+	}
+	d.move("hold", p, amount)
+}
+
+// namedHold gives a hold that a POST or an ADJUST names. Unless the command may be late, it is refused if that is not open.
+func (d *draft) namedHold(id string, late bool) walletID {
 	h := d.base.ids[id]
-	d.shared["hold"] = id
+	d.shared["hold"], d.shared["ref"] = id, cmp.Or(d.shared["ref"], h.lookup["ref"])
 	d.refuseIf(!h.isHold, "NOHOLD")
-	d.refuseIf(h.state != "held", "SETTLED")
+	d.refuseIf(h.state != "held" && !late, "SETTLED")
 	return h
 }
 
 func (d *draft) adjust(c []string) {
-	h, amount := d.openHold(c[2]), atoi(c[3])
+	h, amount := d.namedHold(c[2], false), atoi(c[3])
 	if d.refusal() != "" {
 		return
 	}
-	if amount > h.left {
-		d.checkEnds(h.hold, false)
-		d.checkDebit(h.hold.from, amount-h.left)
+	if c[3] == "BY" {
+		amount = max(0, h.left+atoi(c[4]))
 	}
 	if amount >= h.left {
-		d.move("hold", h.hold, amount-h.left)
+		d.reserve(h.hold, amount-h.left)
 	} else {
-		d.move("release", h.hold, h.left-amount)
+		d.giveBack("release", h, h.left-amount)
 	}
-	if h.left, h.expires = amount, h.expires || len(c) > 4; amount == 0 {
+	if h.left, h.expires = amount, h.expires || slices.Contains(c, "EX"); amount == 0 {
 		h.state, h.endedBy = "released", "ADJUST"
 	}
 	d.ids[c[2]] = h
-	d.remember(c[1], map[string]string{"balance": itoa(d.account(h.hold.from).available), "amount": c[3]})
+	d.remember(c[1], map[string]string{"balance": itoa(d.account(h.hold.from).available), "amount": itoa(amount)})
 }
 
 // settle is CAPTURE, RELEASE, or the expiry that the feed shows.
@@ -262,7 +320,7 @@ func (d *draft) settle(c []string) {
 		d.answer = map[string]string{"": itoa(h.endAmount)}
 		return
 	}
-	d.shared["memo"], h.endedBy, h.endAmount = h.lookup["memo"], verb, h.left
+	d.shared["memo"], d.shared["ref"], h.endedBy, h.endAmount = h.lookup["memo"], h.lookup["ref"], verb, h.left
 	switch verb {
 	case "CAPTURE":
 		if len(c) > 2 {
@@ -270,95 +328,122 @@ func (d *draft) settle(c []string) {
 		}
 		d.refuseIf(h.endAmount > h.left, "ERR")
 		d.checkEnds(h.hold, false)
+		d.checkCredit(h.hold.to, h.endAmount)
 		if d.move("capture", h.hold, h.endAmount); h.left > h.endAmount {
-			d.move("release", h.hold, h.left-h.endAmount)
+			d.giveBack("release", h, h.left-h.endAmount)
 		}
+		h.paidInAll, h.ofHold = h.paidInAll+h.endAmount, c[1]
 		h.state, h.drawn, h.paid = "captured", h.drawn+h.endAmount, map[accountPair]int64{h.hold: h.endAmount}
 	case "RELEASE":
-		d.move("release", h.hold, h.left)
+		d.giveBack("release", h, h.left)
 		h.state = "released"
 	default:
-		d.move("expire", h.hold, h.left)
+		d.giveBack("expire", h, h.left)
 		h.state = "expired"
 	}
 	d.ids[c[1]], d.answer = h, map[string]string{"": itoa(h.endAmount)}
 }
 
 func (d *draft) post(id string, named map[string]string, legs []string) {
-	force, own := named["FORCE"] != "", walletID{first: accountPair{legs[0], legs[1]}, paid: map[accountPair]int64{}}
-	d.shared["memo"] = named["MEMO"]
+	again, isRefund := named[resent] != "", named["REFUND"] != ""
+	force, own := named["FORCE"] != "" || again, walletID{first: accountPair{legs[0], legs[1]}, paid: map[accountPair]int64{}, ofHold: named["HOLD"]}
+	d.shared["memo"], d.shared["ref"] = named["MEMO"], cmp.Or(named["REF"], d.base.ids[named["REFUND"]].lookup["ref"])
 	var h walletID
 	if named["HOLD"] != "" {
-		h = d.openHold(named["HOLD"])
+		h = d.namedHold(named["HOLD"], named["LATE"] != "" || again)
 		d.refuseIf(h.hold != own.first, "NOHOLD")
 	}
+	var laterAlls []string
 	for leg := range slices.Chunk(legs, 3) {
-		p, amount := accountPair{leg[0], leg[1]}, atoi(leg[2])
+		p, amount, drawn := accountPair{leg[0], leg[1]}, atoi(leg[2]), int64(0)
 		if payer := d.account(p.from); leg[2] == "ALL" {
-			amount = max(0, payer.available-max(0, atoi(payer.floor)))
-		}
-		if own.lookup == nil {
-			own.lookup = firstLeg(p, amount, len(legs)/3, named["MEMO"])
-		}
-		own.paid[p] += amount
-		d.checkEnds(p, force)
-		if named["REFUND"] != "" {
-			d.refund(named["REFUND"], p, amount)
-		}
-		if drawn := min(h.left, amount); drawn > 0 && p.from == h.hold.from {
-			d.move("capture", p, drawn)
-			h.drawn += drawn
-			if h.left, amount = h.left-drawn, amount-drawn; amount == 0 {
-				continue
+			if amount = max(0, payer.available-max(0, atoi(payer.floor))); own.lookup != nil && !d.base.old {
+				laterAlls = append(laterAlls, itoa(amount))
 			}
 		}
-		if !force {
-			d.checkDebit(p.from, amount)
+		if own.lookup == nil {
+			own.lookup = d.firstLeg(p, amount, len(legs)/3)
 		}
-		d.move("transfer", p, amount)
+		own.paid[p] += amount
+		if d.checkEnds(p, force); isRefund {
+			d.refund(named, p, amount)
+		}
+		if h.state == "held" && p.from == h.hold.from {
+			drawn = min(h.left, amount)
+			h.left, h.drawn = h.left-drawn, h.drawn+drawn
+		}
+		if !force && (amount > drawn || leg[2] == "ALL") {
+			d.checkDebit(p.from, amount-drawn)
+		}
+		if !isRefund {
+			if d.spend(p.from, amount-drawn, !force); !force {
+				d.checkCredit(p.to, amount)
+			}
+		}
+		if drawn > 0 {
+			d.move("capture", p, drawn)
+		}
+		if amount > drawn || drawn == 0 {
+			d.move("transfer", p, amount-drawn)
+		}
+	}
+	if h.state == "held" && (named["KEEP"] == "" || h.left == 0) {
+		if h.left > 0 {
+			d.giveBack("release", h, h.left)
+		}
+		h.left, h.state, h.endedBy = 0, "captured", "POST"
 	}
 	if h.isHold {
-		if named["KEEP"] == "" && h.left > 0 {
-			d.move("release", h.hold, h.left)
-			h.left = 0
-		}
-		if h.left == 0 {
-			h.state, h.endedBy = "captured", "POST"
-		}
+		h.paidInAll += own.paid[h.hold]
 		d.ids[named["HOLD"]] = h
 	}
-	if named["REFUND"] != "" {
+	if isRefund {
 		own.paid = nil
 	}
+	if again {
+		d.refusals = slices.DeleteFunc(d.refusals, func(code string) bool { return code == "BLOCKED" })
+	}
 	d.ids[id] = own
-	d.answer = map[string]string{"balance": itoa(d.account(own.first.from).available), "amount": own.lookup["amount"]}
+	d.answer = map[string]string{"balance": itoa(d.account(own.first.from).available), "amount": own.lookup["amount"], "all": strings.Join(laterAlls, " ")}
 }
 
-// refund counts one leg against its original.
-func (d *draft) refund(id string, leg accountPair, amount int64) {
-	original, changed := d.ids[id]
-	if !changed {
-		original = d.base.ids[id]
+// refund counts one leg against its original, and against the hold that the money was paid by.
+func (d *draft) refund(named map[string]string, leg accountPair, amount int64) {
+	id, reversed := named["REFUND"], accountPair{leg.to, leg.from}
+	original := d.id(id)
+	holdID := original.ofHold
+	if d.shared["refund"] = id; named["DRAWS"] != "" {
+		holdID = id
+		d.refuseIf(!original.isHold || original.old || original.hold != reversed, "NOORIGINAL")
+	} else {
 		earlier := original.refunded
 		original.refunded = map[accountPair]int64{}
 		maps.Copy(original.refunded, earlier)
+		paid, isPair := original.paid[reversed]
+		original.refunded[reversed] += amount
+		d.refuseIf(!isPair || named["AT"] != "" && (original.old || named["AT"] != original.cursor), "NOORIGINAL")
+		d.refuseIf(original.refunded[reversed] > paid, "EXCEEDS")
+		d.ids[id] = original
 	}
-	reversed := accountPair{leg.to, leg.from}
-	paid, isPair := original.paid[reversed]
-	original.refunded[reversed] += amount
-	d.refuseIf(!isPair, "NOORIGINAL")
-	d.refuseIf(original.refunded[reversed] > paid, "EXCEEDS")
-	d.ids[id], d.shared["refund"] = original, id
+	if h := d.id(holdID); h.isHold && !h.old && h.hold == reversed {
+		h.refundedInAll += amount
+		d.refuseIf(h.refundedInAll > h.paidInAll, "EXCEEDS")
+		d.ids[holdID] = h
+	}
 }
 
-// read gives fields that the reply to ACCOUNT or LOOKUP must have now. It is nil where the reply must be.
+// read gives fields that the reply to ACCOUNT or LOOKUP must have now. It is nil where the reply must be, and a field is empty where the reply must lack it.
 func (wa *wallet) read(c []string) map[string]string {
 	if c[0] == "ACCOUNT" {
 		a, exists := wa.accounts[c[1]]
 		if !exists {
 			return nil
 		}
-		return map[string]string{"available": itoa(a.available), "held": itoa(a.held), "asset": a.asset, "floor": a.floor, "state": a.state}
+		fields := map[string]string{"available": itoa(a.available), "held": itoa(a.held), "asset": a.asset, "floor": a.floor, "state": a.state, "spent_day": "", "spent_month": ""}
+		if today := a.on(wa.now); a.counts() {
+			fields["spent_day"], fields["spent_month"] = itoa(today.spentDay), itoa(today.spentMonth)
+		}
+		return a.withLimits(fields)
 	}
 	r := wa.ids[c[1]] // the load looks up only what it was told had succeeded
 	fields := map[string]string{"state": r.state}
@@ -366,8 +451,11 @@ func (wa *wallet) read(c []string) map[string]string {
 	if r.endedBy != "" {
 		delete(fields, "amount") // a settled hold's amount has had another meaning since before the ledger
 	}
-	if r.isHold {
+	if r.isHold && (!wa.old || r.state == "captured") { // release 1.3.0 gives it in no other state
 		fields["captured"] = itoa(r.drawn)
+	}
+	if r.isHold && !r.old {
+		fields["paid"], fields["refundable"] = itoa(r.paidInAll), itoa(r.paidInAll-r.refundedInAll)
 	}
 	if r.state == "held" {
 		fields["held"] = itoa(r.left)
@@ -376,4 +464,11 @@ func (wa *wallet) read(c []string) map[string]string {
 		fields["refunded"] = itoa(r.refunded[r.first])
 	}
 	return fields
+}
+
+// holds gives the ids that HOLDS must list now.
+func (wa *wallet) holds(c []string) []string {
+	named, _ := options(c[2:])
+	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(wa.open)), func(id string) bool { return wa.ids[id].hold.from != c[1] || id <= named["AFTER"] })
+	return ids[:min(len(ids), int(atoi(named["COUNT"])))]
 }

@@ -80,7 +80,7 @@ A commit now writes a provisional copy first, which protects the data but which 
 
 ## Speed
 
-[The manual](../docs/backups.md#speed) has the present figures. These are single runs of `bench/backups/speed payments 2500000`, which is 451 MB, on four cores of a busy machine. Runs of one build differ by a third.
+[The manual](earlier-measurements.md#the-speed-of-backups) has the present figures. These are single runs of `bench/backups/speed payments 2500000`, which is 451 MB, on four cores of a busy machine. Runs of one build differ by a third.
 
 | | snapshot, MB/s | its restore, MB/s | restore from the log, thousand payments a second |
 |---|---|---|---|

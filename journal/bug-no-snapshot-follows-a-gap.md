@@ -17,6 +17,6 @@ A repository's first snapshot is still the operator's, since a log cannot tell a
 
 **Tests.** `TestWritesBecomeRestorableAgainAfterAGap`, `TestASnapshotThatFailsIsTriedAgainWithLongerPauses`, `TestALogsSnapshotGivesWayToAnOperatorsBackup`, and on real processes `TestAClusterWithKeysTakesASnapshotAfterAGap`.
 
-**Cost.** The operator no longer chooses when that snapshot runs. After a forced recovery it may read the only site, which [slows payments](../docs/backups.md#speed). Writes after the gap are still not restorable until it has ended. Processes of release 1.2.0 refuse the log's requests.
+**Cost.** The operator no longer chooses when that snapshot runs. After a forced recovery it may read the only site, which [slows payments](earlier-measurements.md#the-speed-of-backups). Writes after the gap are still not restorable until it has ended. Processes of release 1.2.0 refuse the log's requests.
 
 Index: availability | nothing took a snapshot after a gap in the archive

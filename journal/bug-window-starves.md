@@ -59,6 +59,6 @@ Five sites shared eight cores, with clients that send again after 1 s and never 
 
 - **A storm of retries takes cores.** While those are short, a refusal costs nearly as much as an answer, and the backlog grows whatever the windows do.
 - **Reads do not make way when cores are the limit.** They are pinned only while they are slow themselves. Pinning them at the peak would refuse most of 600,000 reads a second, and start a second storm.
-- **Gateways can still get unequal shares of a leader that is really full,** since each finds its own horizon. With stalls and three times the capacity on offer, the worst shard of the model got a fifth of an equal share or less.
+- **Gateways can still get unequal shares of a leader that is really full,** since each finds its own horizon. With stalls and three times the capacity on offer, the worst shard of the model got a fifth of an equal share or less. They now [follow the largest window](largest-window.md).
 
 Index: availability | three ways in which a gateway's window stayed small after its cause had gone

@@ -974,4 +974,48 @@ A model that wrote none of these changes compared each with what it replaced. **
 | Two new skips under `-short`: the backups' mutants, and `TestTheDefaultLogMemoryHolds40MillionAccounts` | Nothing is lost. Both tests are new, and `.ci/run` also runs them without `-short` |
 | `TestStatusIsTakenAtItsWord` skips its full disk on a kernel that cannot fake one | Nothing is lost. In CI it fails instead |
 
+## Rights, imports and the shorter manual
+
+A model that wrote none of these changes read each diff. The trail changed no existing test's demands.
+
+| change | verdict |
+|---|---|
+| `TestRESENDNeedsItsFormatAndTheRightToForce`, in ec44fcd3 | As strict. It wants the code `NOPERM`, as the contract does, in place of `ERR` with that word in its text. It still wants the MULTI undone |
+| The list of metrics, in 63a4bfa0 | As strict about the metrics: `testdata/metrics.txt` began with exactly the names of the old table. No page has to describe a new metric now |
+| `TestTheDeploymentGuide`, in 63a4bfa0 | **Slightly weaker in one answer.** The first transfer's two legs cancel, so its answer of 0 no longer shows that an amount moved. The benchmark that follows is the same, and still checks 100 balances |
+| `TestTheReferenceIsCurrent`, in 63a4bfa0 | **Weaker, and meant to be.** The page is an index, so a change of a command's own flags or long help no longer shows there. It is no fault test. `TestNoFlagHasChanged` has since been added, and holds each flag and default to a list |
+| `check/known.go` and the table of packages, in 63a4bfa0 | As strict. The two pages link exactly the bugs that the one did, so no further failure is excused |
+| The tutorials' helper, `MaxRowBytes` and the new examples, in ddb6ed88 | As strict. They only move or add |
+| IMPORT among the gateway's `testedApart`, in ddb6ed88 | Nothing is lost, since the command is new. [We tried it](trying-accountability.md) as five kinds of user on real processes |
+
+## The checker's new model, silent stores and the split packages
+
+An independent model judged these by reading the diffs. It ran nothing.
+
+| change | verdict |
+|---|---|
+| The model of the wallets, in 13332f94 | As strict about the old commands, with one exception: before format 9, only a captured hold must show `captured`, as in 1.3.0. Postings are still compared field for field. **A refused RESEND may have any code,** if the model refuses it too; that command is new to the checker |
+| The judge of statements, in 13332f94 | Stricter. An unexpected error no longer counts as an empty page |
+| The selftests and `power-cut-ext4`, in 13332f94 | As strict. No lie was removed, and `cutPower` has the same steps. The wallets' load now mixes in the new options, and its selftest runs twice as long |
+| The store's `fetch`, in c9611ce6 | Stricter. Silence now fails every caller, and so still fails the fuzz test |
+| `TestStoreWhoseLastEntryDiffersOnlyInItsMarkIsNotFed`, in 1c3bbe0a | As strict as the four lines that it replaces: it wants no entries and no previous position. Its log is a made-up one, and the old test still runs the rest on a cluster |
+| The tests that moved in f5abd4fb and 76e38400 | As strict. Only names changed, and the scrub's fake store no longer looks at a request's id |
+
+## The pace after new keys
+
+`TestKeysAreReplacedUnderLoad` failed once in CI, under the race detector on saturated cores. It wanted 250 rounds of traffic in 90 s, and got 153, with no error.
+With twelve copies on ten cores, `d7baeb65` failed in three and took 69 to 90 s in the others. The present code failed in nine, and took 83 to 89 s in the others. So the test timed the machine. The two ran on different cores, once each, which leaves open whether a saturated cluster has become a tenth slower.
+
+| change | an independent model's verdict, by reading |
+|---|---|
+| Each round gets the whole patience | **Rejected.** A lasting slowdown would have passed, in every test with that traffic |
+| After 90 s, a cluster with its first keys starts beside it, and may do at most twice the rounds | Accepted, once the factor was 2 and not 4, and the control had to do 40 rounds. It no longer catches slowness that both share, or that ends before the control starts. With that path forced, five runs had ratios of 0.83 to 1.06 |
+| The trail's test waits for the entry to be saved before it kills the gateway, and restores with logins | Slightly weaker. It no longer sees a gateway that answers before it has saved, which the product allows after 2 s. Only the recorder's own test demands that sync |
+
+The deployment guide now makes two transfers, so its test again sees an amount move.
+
+## One status that no leader answered
+
+`TestPostingsOutliveTheirIDsTheirSnapshotsAndTheirCluster` failed once in CI, on saturated cores, with "keeps postings for 0 s". It asked for one status, and only a leader that answers in time fills in that field. It now waits for the first status that has a leader's answer, and demands the same value of that. So does the check of the pause after an upgrade, which had the same race. An independent model read both, and found them as strict.
+
 Index: how it is tested | which fault tests changed and why, and where the new ones are weaker

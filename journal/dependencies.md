@@ -1,6 +1,7 @@
 # Known flaws in the dependencies
 
-**`govulncheck` has not been run.** It needs the Go vulnerability database, which could not be reached from where this was checked. So no module has been compared with a list of advisories. The standard library [has been since](#the-standard-library). Run this before a release:
+`govulncheck` 1.10.0 ran on the binary, against the OSV records in the module `golang.org/x/vulndb` of 5 November 2026, since the live database could not be reached. No package that `holdout` imports had an advisory. Three lie in packages of `x/net` and `x/crypto` that it does not import: GO-2026-5932, 6860 and 6866.
+[The standard library](#the-standard-library) was also compared with later records. Run this against the live database before a release:
 
     go run golang.org/x/vuln/cmd/govulncheck@latest ./...
 

@@ -237,7 +237,7 @@ go test ./internal/store/postings -run NONE -bench History -benchtime 1x -postin
 
 At the peak, with a third of all payments to one account, a payment took **150 bytes** of each copy: 81 for its id, 60 for its postings and 9 for their index. A fifth of those payments were holds, which make two postings or three.
 Postings added 1.1 to 1.6 µs to the 4.7 that a write costs a site's stores.
-These are three runs of `bench/history/run` at 377f187, on 32 cores that the whole demo shared. [The journal](postings-archive.md#at-the-peak) has each run. [The feed's page](../docs/feed.md#speed) has the speed of readers and statements at the peak.
+These are three runs of `bench/history/run` at 377f187, on 32 cores that the whole demo shared. [The journal](postings-archive.md#at-the-peak) has each run. [The feed's page](earlier-measurements.md#the-feeds-speed) has the speed of readers and statements at the peak.
 
 The disk can hold a sixteenth more postings than are kept, and a third more of the index. A plain backup folder is not compressed, and needs about 95 bytes for each posting.
 

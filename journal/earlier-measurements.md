@@ -600,4 +600,51 @@ Not fuzzed: HTTP and TLS, which are Go's own, and the JSON of the status and of 
 Two lies stop a process on purpose, since it could not go on and be right: a committed change of membership that does not
 follow from the one before, and records that are each sound but contradict each other, such as a hold for more than its payer holds.
 
+## Figures that the manual used to give
+
+These were measured before format 9's store, except where they say otherwise, and have not been repeated.
+
+### The feed's speed
+
+These are three runs at the peak, with a third of the payments to one account, on one virtual machine with 32 AMD EPYC cores. The worse figures are from the two runs in which its host was busy. The history was short enough to lie in the kernel's cache.
+
+    SECONDS_EACH=5 ACCOUNTS=200000 PHASES="follow alone readers statements cold" bench/history/run
+
+| | measured | goal |
+|---|---|---|
+| how far three readers at the feed's end are behind, at p99 | 0.2 to 0.3 s | 1 s |
+| each of three readers that are far behind, in postings a second | 624,000 to 790,000 | 750,000 |
+| what those add to a write's p99 | 2.6 to 16 ms | 2 ms |
+| a statement's p99, over the floor of a read | 10 to 78 ms | 15 ms |
+| the same from a cold disk | 9 to 35 ms | 15 ms |
+
+### The speed of backups
+
+These are three runs each for one store, on four shared AMD EPYC cores, with `--rate 0` and an encrypted repository in a local directory. Rates count the bytes before compression.
+
+| `BACKUP_TO=DIR bench/onesite bench/backups/speed ...` | `keys 600000` (614 MB) | `payments 5000000` (906 MB) |
+|---|---|---|
+| the first snapshot, MB/s | 290 to 316 | 189 to 231 |
+| its size in the repository, MiB | 460 | 484 |
+| a second snapshot, after a change of 1% | 1.1% of that | 1.7% |
+| restoring a snapshot, MB/s | 178 to 208 | 133 to 193 |
+| replaying the log | 153 to 156 MB/s | 340,000 to 390,000 payments a second |
+| the restore's memory, MiB | 718 | 875 |
+
+With SeaweedFS on the same four cores, snapshots and restores ran at 125 to 168 MB/s. Nothing larger has been measured, and Amazon's S3 has not been tried.
+
+On five sites at the peak (`SECONDS_EACH=12 bench/backups/cost`, on 32 cores), the newest restorable moment was at most 2.2 s old. Backups added under 1 ms to a write's p99 in the only pair of runs, of three, that had a calm host.
+At the last site a snapshot must read the stores that serve the payments. On four cores that raised the p99 from about 21 ms to between 64 and 645.
+
+### Exports from a repository
+
+This is of format 9.
+On two shared AMD EPYC cores, `bench/archive/run 1 10` exports 270,000 to 390,000 rows a second from a local directory, in at most 320 MiB, and seals over 600,000.
+
+### Returns on one machine
+
+These are of format 9.
+At the peak on a million accounts, with everything on one machine of 32 cores, the first of four empty sites had its 740 MB after 6 s, and the last after 26 s. The p99 of writes rose by 3 to 19 ms during the first copy, and by up to 62 ms later ([`bench/fourreturn`](regrowth.md#four-sites-at-the-peak)).
+With 40 million accounts, four sites missed 20 to 44 s of the peak in three runs of `bench/peak`. The first voted after about 30 s and the last after 86 to 102 s, and no request waited over 2 s. An empty store took 343 MB/s beside an eighth of the peak, on three cores at each end (`bench/prefill/two-sites 2000000 -payments 40000000`, one run).
+
 Index: speed, in the order of the work | the full tables and older runs that the manual used to hold

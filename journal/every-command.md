@@ -4,7 +4,7 @@
 
 ## The problem
 Only payments and balances had been timed regularly. `bench/commands` now times every command on one connection, alone and pipelined, at any server of the Redis protocol.
-[The performance page](../docs/performance.md#every-command) has the present figures.
+[The performance page](../docs/performance.md#every-command) compares the present rates with Valkey's.
 
 ## The worst gap: a large command waited for a budget that nobody was using
 We had suspected the engine of being slow at transfers of many legs. It is not. Nearly all of a large command's time was a wait at an idle gateway.
@@ -65,5 +65,29 @@ Rendering took a third of the gateway, though that was only half a core. The rat
 
 [The feed's page](earlier-measurements.md#at-the-peak) has three runs with all of these. The readers got 624,000 to 790,000. The leader, the stores and the timers had become faster too, so not all of that is from these changes.
 Statements miss their aim only in phases in which payments were also slow, by twice their usual p99. We did not find the cause of those pauses. The host was busier in those two runs than in the third.
+
+## The figures of release 1.3.0
+
+Everything shared four cores of a busy machine, and each column is one run.
+A pipeline lasts 0.2 s. Valkey 9.1.0 ran without TLS, with `appendfsync always`.
+
+| | alone, ms | with TLS | Valkey | pipelined, a second | with TLS | Valkey |
+|---|---|---|---|---|---|---|
+| BALANCE | 0.34 | 0.32 | | 760,000 | 813,000 | |
+| TRANSFER | 2.1 | 1.3 | | 168,000 | 154,000 | |
+| POST with a memo | 1.4 | 1.5 | | 141,000 | 152,000 | |
+| LOOKUP | 0.93 | 0.84 | | 65,000 | 61,000 | |
+| STATEMENT of 50 | 1.0 | 1.1 | | 4,000 | 2,800 | |
+| GET of 100 bytes | 0.41 | 0.35 | 0.07 | 237,000 | 237,000 | 2,270,000 |
+| SET of 100 bytes | 1.3 | 1.3 | 0.39 | 123,000 | 125,000 | 214,000 |
+| INCR | 1.2 | 1.3 | 0.37 | 704,000 | 662,000 | 669,000 |
+| MGET of 10 | 0.39 | 0.46 | 0.10 | 23,000 | 18,000 | 371,000 |
+| PING | 0.12 | 0.11 | 0.09 | 161,000 | 168,000 | 2,733,000 |
+| DBSIZE | 40 | 29 | 0.10 | 28 | 63 | 2,527,000 |
+| GET of 1 MiB | 2.0 | 3.6 | 0.56 | 34 | 36 | 3,600 |
+| SET of 1 MiB | 8.1 | 9.7 | 2.5 | 10 | 10 | 570 |
+| MSET of 10,000 | 8.4 | 9.7 | 11 | 7 | 9 | 103 |
+| TRANSFER of 10,000 legs | 13 | 13 | | 4 | 4 | |
+| MULTI of 10,000 transfers | 119 | 121 | | 3 | 4 | |
 
 Index: speed, in the order of the work | large commands that waited for an unused budget, the gaps to Valkey, and faster readers of the feed

@@ -35,7 +35,7 @@ A demo took 10,000 writes a second for 45 s. After 10 s, `holdout fault throttle
 | the slowest write, s | 1.4 | 3.4 | 3.8 |
 | writes that waited over 2 s | none | 6.3% | 6.5% |
 
-The likely cause is that [a reading must now stand for 3 s](min-link-rate.md) before it moves the lead, even if it is a thirtieth of the minimum. We did not trace it.
+The likely cause is that [a reading must now stand for 3 s](min-link-rate.md) before it moves the lead, even if it is a thirtieth of the minimum. We did not trace it. It has [since been fixed](what-moves-the-lead.md).
 
 ## The audit failed sound books
 

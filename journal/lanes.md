@@ -101,4 +101,9 @@ So the work must shrink. The schedules under the detector take 8,171 s of it, an
 
 Neither run was green. The first found a command in the manual that lacked a new flag, and [a panic](bug-schedule-panics-once.md). The second found a test of older folders that expected one log to name a doubt, which only the log with the latest entries names. With the manual and that test mended, a third run was green, in 1,126 s.
 
+## Two cores for each cluster
+
+The acceptance lane ran as many clusters as it has cores, and came to use 82 to 85% of those, beside the sweeps. Four different tests then failed in two runs, and none with a wrong answer. A round of traffic took 0.6 s, a leader missed a status, a backup of nearly no data took over 90 s, and a fifth of the probes on the loopback network were late, so that status saw no site to spare.
+The lane now runs half as many at once. That changes no test. On ten cores beside niced busy loops, both steps then passed once, in 469 and 515 s, against 469 to 692 s before.
+
 Index: how it is tested | what the suite costs, which tests may share cores with the sweeps, and what smaller lanes would have left unchecked

@@ -1,8 +1,24 @@
-# The runs behind the table of results
+# The runs behind the results of release 1.2.0
 
-[The performance page](../docs/performance.md#results) has the ranges, and the commands under the letters used here.
+These runs were behind the performance page of release 1.2.0. [The present page](../docs/performance.md) has later ones.
 `5d72934` (release 1.1.0) and `ed47c186` ran alternately, three times each, on a virtual machine with 32 AMD EPYC cores and 128 GiB. Both used the scripts and the load generator of `ed47c186`, with `HOLDOUT` naming the servers' binary and `LOAD` the generator's.
 Waits are in ms over the floor, at the worst entry point. No run was left out or repeated.
+
+The letters stand for these commands.
+
+    # A
+    bench/measure --accounts 10000000 --pipeline --day 0 --writes 150000 --reads 600000 --duration 20s \
+      --then --writes 1500 --reads 6000 --duration 10s --then --writes 900000 --reads 0
+    m="bench/measure --accounts 500000 --pipeline --day 0 --duration 5s"
+    # B
+    $m --writes 0 --reads 1 --duration 3s --then --writes 15000 --reads 60000 --duration 5s \
+      --then --writes 0 --reads 900000 --wide-reads 0 --plain-keys 0 --duration 4s
+    STORES=16 $m --writes 15000 --reads 60000                           # C; or LEADERS=64
+    DOWN="sea sjc" $m --writes 300000 --reads 0 --holds 0 --plain-keys 0 # D
+    DURING="4 kill chi" $m --writes 300000 --reads 900000 --warmup 3s   # E; also with DOWN="sea sjc dal"
+    AFTER=20 FLAGS="--pipeline --multiplex" bench/overload outage:750000:1s # F
+    bench/onesite go run ./bench/commands -run '^BALANCE a$'            # G
+    bench/onesite go run ./bench/scripts -seconds 8                     # H
 
 ## Ten million accounts (A)
 
@@ -101,7 +117,7 @@ Waits are in ms over the floor, at the worst entry point. The present code's mis
 | seconds that the CPUs waited for their host | 316; 6; 21 | 27; 4; 10 | |
 
 The host was busy in the first run of 1.1.0, so the first pair is no fair comparison. In the other two pairs it was also a little busier for 1.1.0. We do not know the cause of the present code's p99 of 69.
-[The journal](speed-with-postings.md#what-came-of-the-guesses) has what is known of each miss, and [the feed's page](../docs/feed.md#speed) has the speed of readers and statements.
+[The journal](speed-with-postings.md#what-came-of-the-guesses) has what is known of each miss, and [the feed's page](earlier-measurements.md#the-feeds-speed) has the speed of readers and statements.
 
 [The journal](earlier-measurements.md) has earlier measurements.
 
@@ -112,4 +128,4 @@ The page also had this measurement of one site, on four cores of a busy machine.
 In three runs, a pipelined BALANCE cost the gateway 1.1 to 1.4 µs and the store 0.5. **That misses the aim of 1 µs for both.** A write cost the gateway 3.0 to 3.5 µs.
 [The journal](gateway-cpu.md) has the profiles and the designs tried.
 
-Index: speed, in the order of the work | every run behind the table of results, with its commits and how busy the host was
+Index: speed, in the order of the work | every run behind the results of release 1.2.0, with its commits and how busy the host was

@@ -2,7 +2,7 @@
 
 **The goal.** A disk whose syncs take 500 ms, or a process with a tenth of its cores, should cost payments nothing after 3 s: their p99 is then within 50 ms of the usual. Status names the cause, and the lead never moves on a healthy cluster.
 
-**It is mostly met at small loads, and has not been measured at the peak.** A model made every run here, on three or eight cores of a busy virtual machine. Other work shared those cores, and the usual p99 wavered between 64 and 197 ms, which is as much as the goal allows. The stories in `clustersim/slow_test.go` have no such noise.
+**It is mostly met at small loads, and [in half of the cases at the peak](gates-at-full-size.md#slow-parts).** A model made every run here, on three or eight cores of a busy virtual machine. Other work shared those cores, and the usual p99 wavered between 64 and 197 ms, which is as much as the goal allows. The stories in `clustersim/slow_test.go` have no such noise.
 
     holdout-lab drill slow/each slow/each-of-2 slow/everywhere slow/on-and-off --writes 1500 --reads 4000 --accounts 100000 --pipeline
 
@@ -63,7 +63,7 @@ Under equal quotas the load itself would starve each leader in turn. So if the n
 ## What is still open
 
 - **The peak.** The drill's audit takes longer than its faults there, and the figures came only after it, so two runs ended without any. The drill now prints them as it goes.
-- **A starved leader of two sites made writes wait 5 s in one drill of two,** probably because it kept the lead. In the other it handed over after 1.7 s. We did not find the cause. It also stays, by design, if a move would make a further loss fatal.
+- **A starved leader of two sites made writes wait 5 s in one drill of two,** probably because it kept the lead. In the other it handed over after 1.7 s. The cause was [found later](what-moves-the-lead.md). It also stays, by design, if a move would make a further loss fatal.
 - **A starved log of two sites keeps its vote,** so each write waits for its turns, and the p99 stays 100 to 250 ms over the usual. Voting it out would give up the second copy for a wait far below 2 s.
 - The lead leaves a starved site even if that still has cores to spare.
 - The stores' slow syncs are named, but move the lead only once the stores are 5 s behind.

@@ -8,7 +8,7 @@ The store is being redesigned in steps, and each step has to show its gain. The 
 `bench/measure` runs one build at a time, and this machine's speed changes more between two runs than a step gains. [Earlier runs](store-write-path.md) lasted 12 to 24 s, and so missed the compactions, which are the largest cost.
 The load settled every hold within about a second, made no refund and had 100,000 plain keys, so a store seldom had to find any of those in its files.
 
-`bench/store` now measures two builds at the same time. [The manual](../docs/performance.md#one-store) has its method.
+`bench/store` now measures two builds at the same time. [The last section](#how-to-run-it) has its method.
 
 ## Choices
 
@@ -57,3 +57,20 @@ That run claimed a folder of 25 times the store's memory, where `du` found 3 GiB
 
 **A small scale overstates every cost,** because timers and wake-ups are spread over fewer requests. At a scale of 0.03 for 12 s, a write took 29 to 38 µs and a read 27 to 33. Use such a run only to see that everything works.
 In the same run both stores answered 0.3 s after a restart, and a return after 120,000 missed writes cost its source 2.5 core-seconds.
+
+## How to run it
+
+    go run ./bench/store -phases peak               # or return, keys, accounts
+    go run ./bench/store -scale 0.03 -duration 12s  # all four phases in about two minutes
+
+This compares the stores of the checkout with those of release 1.3.0, which it builds from git. `-old` and `-new` take other releases, commits or binaries, and `-profiles FOLDER` keeps CPU profiles.
+It needs Linux, and at full size about 32 cores. Each site has one log and one store, without distance or TLS. CPU time and disk bytes are the kernel's counts for the store's whole process.
+
+The load is one store's share of the peak: 20 million accounts, and 75,000 writes and 300,000 reads a second. A quarter of the holds that get settled stay open for up to three minutes, and one transfer in 50 is refunded within that time.
+A run fails if an answer or a balance is wrong, a rate is not carried, a vote is lost or a figure is missing.
+
+| phase | what runs | figures |
+|---|---|---|
+| `peak` | Each build has its own two sites, in its newest format. Both get the load at the same time, for six minutes. | A write costs what the follower uses. Its bytes are also given by kind of file, from how those grow. A read costs what the leader's store uses beyond the follower's. |
+| `return` | Each build has its own two sites, with a tenth of the reads. After three minutes one site is killed and misses 4 million writes. Halfway through those, the other's store is killed and started. The site returns after the load has ended, and a scrub follows. | A restart lasts from the start of the process until a client gets a balance. Its first reads are those due within 5 s of that. A return costs all that the source uses until the site votes. |
+| `keys`, `accounts` | Each build has one site, whose store has 256 MiB for 10 million values of 256 bytes, or for 27 million accounts. It gets 2,500 writes and 5,000 reads a second for 90 s. Its files are evicted from the kernel's cache four times a second. | CPU and bytes read for a request, latencies, and the store's folder over its peak memory. |

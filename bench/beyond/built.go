@@ -12,6 +12,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logclock"
 	"holdout/internal/process"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store"
@@ -38,7 +39,7 @@ func (s *site) build(ctx context.Context, o options) error {
 	config := process.Config{
 		Layout: cluster.NewLive(s.cluster), Self: theStore, Dir: s.folder(theStore), Clock: clock.System(), Logger: slog.Default(),
 	}
-	return store.Build(ctx, config, backupfile.Moment{Times: engine.Times{Time: engine.TimeOf(time.Now())}}, func(visit backupfile.Visitor) error {
+	return store.Build(ctx, config, backupfile.Moment{Times: engine.Times{Time: logclock.TimeOf(time.Now())}}, func(visit backupfile.Visitor) error {
 		key, record := []byte{engine.NamespaceID}, []byte(nil)
 		for n := range o.ids {
 			if n%idsPerBeat == 0 {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -31,6 +32,22 @@ func (c *cluster) checkCopies(sites []string) error {
 		}
 	}
 	fmt.Println("MB copied by each store:", megabytes)
+	return nil
+}
+
+// emptyStores deletes the folders of a site's stores, which must not be running.
+func (c *cluster) emptyStores(site string) error {
+	manifest, err := demo.ReadManifest(c.dir)
+	if err != nil {
+		return err
+	}
+	for _, p := range manifest.Processes {
+		if p.Name.Place() == site && strings.Contains(string(p.Name), "/store") {
+			if err := os.RemoveAll(p.Dir); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 

@@ -40,6 +40,7 @@ func main() {
 	flag.DurationVar(&s.returnGap, "return-gap", 0, "the time between two returns")
 	flag.DurationVar(&s.returnLimit, "return-limit", 150*time.Second, "how long to wait for all five sites to vote again")
 	flag.DurationVar(&s.afterwards, "afterwards", 20*time.Second, "how long to run after the final loss")
+	flag.BoolVar(&s.empty, "empty", false, "delete the stores' folders of each site that is lost")
 	slice := flag.Duration("slice", time.Hour, "print a row for each stretch of this length in a phase")
 	flag.StringVar(&c.keptLogs, "logs", "", "a new folder in which to keep the servers' logs")
 	flag.Parse()

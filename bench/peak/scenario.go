@@ -21,6 +21,8 @@ const (
 type scenario struct {
 	calm, lossGap, alone, returnGap, returnLimit, afterwards time.Duration
 
+	empty bool // whether the lost sites' stores return without their data
+
 	cluster *cluster
 	began   time.Time
 	roles   atomic.Pointer[roles] // the latest that named a leader
@@ -62,6 +64,11 @@ func (s *scenario) play(ctx context.Context) error {
 		}
 		if err := cmp.Or(ctx.Err(), s.cluster.fault("kill", leader)); err != nil {
 			return err
+		}
+		if s.empty {
+			if err := s.cluster.emptyStores(leader); err != nil {
+				return err
+			}
 		}
 		lost = append(lost, leader)
 		pass(fmt.Sprintf("%d-left", sites-len(lost)), length, never)

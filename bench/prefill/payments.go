@@ -5,6 +5,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/posting"
 	"holdout/internal/posting/stored"
 )
@@ -102,7 +103,7 @@ func (w *paymentWriter) addIDsAndIndex(first, end int64) {
 		if w.key = w.appendID(append(w.key[:0], engine.NamespaceID), p); w.wants(w.key) {
 			s := w.postingOf(p)
 			w.words = appendCommand(w.words[:0], s.ID, s.Memo, s.From.Name, s.To.Name, p.amount)
-			w.value = engine.AppendPostedID(w.value[:0], secret, mustParse(w.words), w.MemoBytes > 0, s, uint64(first+1), w.before)
+			w.value = schema.AppendPostedID(w.value[:0], secret, mustParse(w.words), w.MemoBytes > 0, s, uint64(first+1), w.before)
 			w.add(w.key, w.value)
 		}
 		for _, seat := range [...]int64{p.from, p.to} {

@@ -13,6 +13,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logclock"
 )
 
 // entriesPerJob keeps a job worth its goroutine even for a store that has few partitions.
@@ -132,7 +133,7 @@ func membersOf(p cluster.Partition, partitions []byte, rank func(int64) uint64) 
 func (m *maker) timesBefore(entry int64) engine.Times {
 	retention := m.cluster.Settings.IDRetention
 	t := engine.Times{
-		Time: engine.TimeOf(m.timeOf(entry)), Uptime: engine.Uptime(m.uptimeOf(entry)),
+		Time: logclock.TimeOf(m.timeOf(entry)), Uptime: engine.Uptime(m.uptimeOf(entry)),
 		IDRetention: retention, IDWindow: retention, Postings: uint64(min(entry*entryPayments, m.Payments)),
 	}
 	if entry > 0 {

@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/posting"
 	"holdout/internal/posting/stored"
 )
@@ -41,7 +42,7 @@ func TestEveryRecordIsMadeOnceAndIsSound(t *testing.T) {
 	m := sampleMaker(8, 3)
 	whole, byStore, counts := recordsOf(t, m, cluster.AllPartitions()), state{}, map[byte]int64{}
 	for key, value := range whole {
-		if !engine.Sound([]byte(key), value) || !engine.Lasting([]byte(key), value, m.timesBefore(m.entries())) {
+		if !schema.Sound([]byte(key), value) || !schema.Lasting([]byte(key), value, m.timesBefore(m.entries())) {
 			t.Fatalf("the record %q is unsound or lapsed", key)
 		}
 		counts[key[0]]++

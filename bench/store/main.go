@@ -6,7 +6,7 @@
 //	go run ./bench/store -scale 0.02 -duration 20s # a quick look
 //
 // It prints one table, last. It fails if an answer or a balance is wrong, a rate is not carried, a vote is lost
-// or a figure is missing. At full size it needs about 32 cores and 64 GiB. docs/performance.md has the method.
+// or a figure is missing. At full size it needs about 32 cores and 64 GiB. journal/store-benchmark.md has the method.
 package main
 
 import (

@@ -48,9 +48,10 @@ func rootCommand() *cobra.Command {
 	section("Try it", labcmd.DemoCommand(), labcmd.FaultCommand(), labcmd.BenchCommand())
 	section("Set it up", setupcmd.InitCommand(), servecmd.FormatCommand(), servecmd.ServeCommand(), setupcmd.UserCommand(), setupcmd.CertCommand(), setupcmd.AuthorityCommand())
 	section("Look after it", admincmd.StatusCommand(), admincmd.SafeToStopCommand(), admincmd.DrainCommand(), admincmd.UndrainCommand(), admincmd.HandoverCommand(), backupcmd.BackupCommand(), admincmd.ScrubCommand(), admincmd.FinishUpgradeCommand(), versionCommand())
-	section("Keep the books", ledgercmd.ExportCommand(), ledgercmd.ReconcileCommand(), ledgercmd.AuditCommand(), ledgercmd.SealCommand())
+	section("Keep the books", ledgercmd.ExportCommand(), ledgercmd.ReconcileCommand(), ledgercmd.AuditCommand(), ledgercmd.SealCommand(), ledgercmd.ImportCommand())
 	section("Change its layout", layoutcmd.StoreCommand(), layoutcmd.SiteCommand(), layoutcmd.GatewayCommand(), layoutcmd.EntryCommand(), layoutcmd.RegionCommand(), layoutcmd.LayoutCommand())
 	section("Bring it back", admincmd.VouchCommand(), admincmd.RecoverCommand(), backupcmd.RestoreCommand(), admincmd.ResumeExpiryCommand())
+	cli.RecordInTrail(root, "demo", "fault", "bench", "serve", "cert status", "authority switch", "authority drop", "status", "safe-to-stop", "seal", "layout", "layout follow")
 	root.AddCommand(movedToTheLab("drill"), movedToTheLab("trial"))
 	return root
 }

@@ -8,43 +8,65 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"holdout/internal/cli/drillcmd"
 )
 
-var rewrite = flag.Bool("rewrite", false, "write docs/cli.md anew, instead of checking it")
-
-const (
-	referenceFile = "../../docs/cli.md"
-	regenerate    = "go test ./cmd/holdout -rewrite"
-)
+var rewrite = flag.Bool("rewrite", false, "write docs/cli.md and testdata/flags.txt anew, instead of checking them")
 
 func TestTheReferenceIsCurrent(t *testing.T) {
-	want := reference(rootCommand())
+	expectFile(t, "../../docs/cli.md", reference(rootCommand()))
+}
+
+// Operators' scripts depend on each flag and its default, so none may change unnoticed.
+func TestNoFlagHasChanged(t *testing.T) {
+	var flags strings.Builder
+	listFlags(&flags, rootCommand())
+	listFlags(&flags, drillcmd.Root())
+	expectFile(t, "testdata/flags.txt", flags.String())
+}
+
+func expectFile(t *testing.T, file, want string) {
 	if *rewrite {
-		if err := os.WriteFile(referenceFile, []byte(want), 0o644); err != nil {
+		if err := os.WriteFile(file, []byte(want), 0o644); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if got, err := os.ReadFile(referenceFile); err != nil || string(got) != want {
-		t.Errorf("docs/cli.md is not what the commands say of themselves (%v); run `%s`", err, regenerate)
+	if got, err := os.ReadFile(file); err != nil || string(got) != want {
+		t.Errorf("%s is not what the commands say of themselves (%v); run `go test ./cmd/holdout -rewrite`", file, err)
 	}
 }
 
+func listFlags(flags *strings.Builder, cmd *cobra.Command) {
+	flags.WriteString(cmd.CommandPath())
+	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) { fmt.Fprintf(flags, " --%s=%s", f.Name, f.DefValue) })
+	flags.WriteString("\n")
+	for _, child := range visible(cmd) {
+		listFlags(flags, child)
+	}
+}
+
+// reference is an index. Each command's --help has the rest, which a page would only repeat.
 func reference(root *cobra.Command) string {
 	var page strings.Builder
-	fmt.Fprintf(&page, "# The holdout command\n\nThis page is made from each command's `--help`, by `%s`. What clients send is in [commands.md](commands.md).\n", regenerate)
+	page.WriteString("# The holdout command\n\n`--help` after any command gives its flags and examples. What clients send is in [commands.md](commands.md).\n")
 	for _, group := range root.Groups() {
-		fmt.Fprintf(&page, "\n| %s | |\n|---|---|\n", strings.ToLower(group.ID))
+		fmt.Fprintf(&page, "\n## %s\n\n", group.ID)
 		for _, cmd := range visible(root) {
 			if cmd.GroupID == group.ID {
-				fmt.Fprintf(&page, "| [%s](#holdout-%[1]s) | %s |\n", cmd.Name(), cmd.Short)
+				list(&page, cmd)
 			}
 		}
 	}
-	page.WriteString("\nA second binary, `holdout-lab`, has [drill](#holdout-lab-drill) and [trial](#holdout-lab-trial).\n")
-	for _, cmd := range append(visible(root), visible(drillcmd.Root())...) {
-		describe(&page, cmd, "##")
+	page.WriteString("\n## holdout-lab\n\n")
+	for _, cmd := range visible(drillcmd.Root()) {
+		list(&page, cmd)
+	}
+	status, _, _ := root.Find([]string{"status"})
+	page.WriteString("\n## Shared flags\n\nCommands that contact a cluster take these.\n\n")
+	for _, name := range []string{"cluster", "dir", "keys", "user", "secret-file"} {
+		fmt.Fprintf(&page, "- `--%s`: %s.\n", name, strings.ReplaceAll(status.Flag(name).Usage, "`", ""))
 	}
 	return page.String()
 }
@@ -58,23 +80,14 @@ func visible(parent *cobra.Command) (commands []*cobra.Command) {
 	return commands
 }
 
-func describe(page *strings.Builder, cmd *cobra.Command, heading string) {
-	about := cmd.Long
-	if about == "" {
-		about = cmd.Short + "."
-	}
-	fmt.Fprintf(page, "\n%s %s\n\n%s\n", heading, cmd.CommandPath(), about)
-	var usage []string
-	if flags := cmd.LocalFlags().FlagUsages(); flags != "" || !cmd.HasSubCommands() {
-		usage = append(usage, strings.TrimRight(strings.TrimSpace(cmd.UseLine())+"\n"+flags, "\n"))
-	}
-	if cmd.Example != "" {
-		usage = append(usage, "Examples:\n"+cmd.Example)
-	}
-	if len(usage) > 0 {
-		fmt.Fprintf(page, "\n```text\n%s\n```\n", strings.Join(usage, "\n\n"))
-	}
+func list(page *strings.Builder, cmd *cobra.Command) {
+	fmt.Fprintf(page, "- `%s`: %s", cmd.Name(), cmd.Short)
+	var children []string
 	for _, child := range visible(cmd) {
-		describe(page, child, "###")
+		children = append(children, "`"+child.Name()+"`")
 	}
+	if len(children) > 0 {
+		fmt.Fprintf(page, " (%s)", strings.Join(children, ", "))
+	}
+	page.WriteString(".\n")
 }

@@ -44,7 +44,7 @@ func (f *TargetFlags) RegisterCluster(cmd *cobra.Command) {
 
 // Client has a log's layout, even if the cluster file is old. If no log answers, it has the file's.
 func (f *TargetFlags) Client() (*adminrpc.Client, error) {
-	return f.refreshedClient(context.Background())
+	return f.refreshedClient(f.Context())
 }
 
 // CurrentClient is for a command that speaks for every process. It has the layout from the logs, or fails.
@@ -92,8 +92,12 @@ func (f *TargetFlags) fileClient(hasty bool) (*adminrpc.Client, error) {
 		client.Access = adminrpc.AsUserWithFolder(folder, trust, c.ID, login)
 	}
 	client.Hasty = hasty
-	return client, AwaitNames(cmp.Or(f.cmd.Context(), context.Background()), client)
+	client.OfferReports(f.Context())
+	return client, AwaitNames(f.Context(), client)
 }
+
+// Context is that of the running command.
+func (f *TargetFlags) Context() context.Context { return cmp.Or(f.cmd.Context(), context.Background()) }
 
 // AwaitNames tells the operator of a lookup that is slow or fails. The report of a hasty client names a failure itself.
 func AwaitNames(ctx context.Context, client *adminrpc.Client) error {

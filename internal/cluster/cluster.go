@@ -14,6 +14,8 @@ type Cluster struct {
 	HashSecret keyhash.Secret `toml:"hash_secret" json:"-"`
 	// RestoredFrom is the id of the backup that the cluster started from, if any.
 	RestoredFrom string `toml:"restored_from,omitempty"`
+	// Import makes a new cluster an importing one. It means nothing once the log has an entry.
+	Import bool `toml:"import,omitempty"`
 	Layout
 	Settings Settings `toml:"-"` // the file spells these with units: see settingsText
 	// Backup is nil if the servers keep no backups.

@@ -134,8 +134,8 @@ func TestTheElectionTimeoutIsTheLeastPromise(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if timing := c.Voting().Timing; timing.Promise != 3*time.Second {
-		t.Errorf("the promise is %v", timing.Promise)
+	if timing := c.Voting().Timing; timing.Grant != 3*time.Second {
+		t.Errorf("the lease grant is %v", timing.Grant)
 	}
 }
 

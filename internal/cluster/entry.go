@@ -11,7 +11,7 @@ type Entry struct {
 	Host     quorum.Host `toml:"host" json:"host"`
 	Region   string      `toml:"region,omitempty" json:"region,omitempty"` // since format.Third
 	Proxy    string      `toml:"proxy,omitempty" json:"proxy,omitempty"`
-	Retiring bool        `toml:"retiring,omitempty" json:"retiring,omitempty"` // it is to be unseated, and then leave the layout
+	Retiring bool        `toml:"retiring,omitempty" json:"retiring,omitempty"` // it is to lose its vote, and then leave the layout
 	// NextGateway is above the number of every gateway that the entry point has ever had.
 	NextGateway int       `toml:"next_gateway,omitempty" json:"next_gateway"`
 	Witness     Endpoint  `toml:"witness,inline" json:"witness"`

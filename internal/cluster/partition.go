@@ -12,6 +12,7 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/keyhash"
 	"holdout/internal/posting/stored"
+	"holdout/internal/trail"
 )
 
 // Partitions is the number of hash partitions. Data on disk depends on it.
@@ -28,10 +29,12 @@ func NewHashSecret() keyhash.Secret {
 }
 
 // KeyHash is the hash that places a record's key. Records of postings are placed
-// by their stripe or by their account, and all others by the secret.
+// by their stripe or by their account, those of the trail together, and all others by the secret.
 func KeyHash(secret keyhash.Secret, key []byte) uint64 {
 	if hash, ok := stored.Hash(key); ok {
 		return hash
+	} else if trail.IsKey(key) {
+		return trail.Partition<<56 | secret.Hash(key)>>8
 	}
 	return secret.Hash(key)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 
+	"holdout/internal/format"
 	"holdout/internal/keyhash"
 )
 
@@ -26,6 +27,12 @@ func (c *Cluster) Validate() error {
 	}
 	if c.HashSecret == (keyhash.Secret{}) {
 		v.fail("hash_secret is missing: a new cluster takes the output of `openssl rand -hex 16`")
+	}
+	if c.Import && c.RestoredFrom != "" {
+		v.fail("a cluster begins with an import or from a backup, but not both; one from a backup is importing if its backup was")
+	}
+	if c.Import && c.Format < format.Fifth {
+		v.fail("import needs format = %d or later", format.Fifth)
 	}
 	if len(c.Sites) == 0 {
 		v.fail("there is no [[site]]")

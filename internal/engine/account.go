@@ -4,105 +4,12 @@ import (
 	"encoding/binary"
 	"strconv"
 
-	"holdout/internal/codec"
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/money"
 	"holdout/internal/engine/overlay"
-	"holdout/internal/posting"
+	"holdout/internal/engine/schema"
+	"holdout/internal/engine/writeset"
 )
-
-// The record of an account is whether it is unlimited, its available and its held. Since format.Third a field follows:
-//
-//	field = version, [flags, [floor], [limits], asset]
-//
-// The version is the number of the last posting that changed the account. It makes every record
-// differ from all earlier ones, which WATCH relies on. A posting thus has all that the record needs.
-const ledgerTag = 1
-
-// The bits of the flags, above the posting.State. All are zero for most accounts, and are then left out.
-const (
-	termsStateMask = 3
-	termsPredates  = 1 << 2
-	termsAltered   = 1 << 3 // it is unlimited and was not opened so, or the reverse
-	termsFloor     = 1 << 4
-	termsLimits    = 1 << 5 // since format.Fifth
-)
-
-// decodeAccount fills in a from a record, which must not be nil. The version is zero for a record from before format.Third.
-func decodeAccount(key, record []byte, a *money.Account) (version uint64) {
-	// Every payment decodes two of these, so it is done without a codec.Reader, which takes three times as long.
-	available, at := codec.IntAt(record, 1)
-	held, at := codec.IntAt(record, at)
-	if at > len(record) {
-		panicMalformed(key, record)
-	}
-	t := &a.Terms
-	a.Name, a.Available, a.Held, *t, a.Limits = key[1:], available, held, posting.Terms{}, posting.Limits{}
-	t.Unlimited, t.OpenedUnlimited, t.Predates = record[0] != 0, record[0] != 0, at == len(record)
-	if at == len(record) {
-		return 0
-	}
-	field := codec.FinalShortField(record[at:], ledgerTag)
-	if version, at = codec.UintAt(field, 0); at > len(field) {
-		panicMalformed(key, record)
-	}
-	if at < len(field) && !readTerms(field[at:], a) {
-		panicMalformed(key, record)
-	}
-	return version
-}
-
-func readTerms(b []byte, a *money.Account) (ok bool) {
-	flags, t, at := b[0], &a.Terms, 1
-	t.State, t.Predates, t.OpenedUnlimited = posting.State(flags&termsStateMask), flags&termsPredates != 0, t.Unlimited != (flags&termsAltered != 0)
-	if flags&termsFloor != 0 {
-		t.Floor, at = codec.IntAt(b, at)
-	}
-	if flags&termsLimits != 0 {
-		at = a.Limits.ReadAt(b, at)
-	}
-	if at > len(b) || flags >= 2*termsLimits {
-		return false
-	}
-	t.Asset, ok = posting.AssetOf(b[at:])
-	return ok
-}
-
-func appendAccount(b []byte, a *money.Account, version uint64) []byte {
-	t := &a.Terms
-	b = codec.AppendInt(codec.AppendInt(codec.AppendBool(b, t.Unlimited), a.Available), a.Held)
-	if version == 0 {
-		return b
-	}
-	field, flags := codec.AppendUint(codec.BeginSoleField(b, ledgerTag), version), byte(t.State)
-	if t.Predates {
-		flags |= termsPredates
-	}
-	if t.Unlimited != t.OpenedUnlimited {
-		flags |= termsAltered
-	}
-	if t.Floor != 0 {
-		flags |= termsFloor
-	}
-	if a.Limits.Any() {
-		flags |= termsLimits
-	}
-	if asset := t.Asset.Bytes(); flags != 0 || len(asset) > 0 {
-		if field = append(field, flags); flags&termsFloor != 0 {
-			field = codec.AppendInt(field, t.Floor)
-		}
-		if flags&termsLimits != 0 {
-			field = a.Limits.Append(field)
-		}
-		field = append(field, asset...)
-	}
-	return codec.EndSoleField(field, len(b))
-}
-
-// chargedAccountBytes is the length of the record that format.Second would have had.
-func chargedAccountBytes(a *posting.Balances) int {
-	return 1 + command.IntBytes(a.Available) + command.IntBytes(a.Held)
-}
 
 // load reads the account under at.key into a, and reports whether it exists. It fills in the rest of at.
 func (m *machine) load(at *hashedKey, a *money.Account) bool {
@@ -115,28 +22,28 @@ func (m *machine) load(at *hashedKey, a *money.Account) bool {
 // loadFound is load for an account's latest version in the overlay, or else for its record in the base.
 func (m *machine) loadFound(key []byte, latest overlay.Position, record []byte, a *money.Account) bool {
 	if latest != 0 {
-		if v := m.changes.overlay.At(latest); v.Kind == overlay.KindAccount {
+		if v := m.changes.Overlay.At(latest); v.Kind == overlay.KindAccount {
 			a.Name = key[1:]
-			m.changes.accountAt(latest, v.Account(), a)
+			m.changes.AccountAt(latest, v.Account(), a)
 			return true
 		}
-		record = m.changes.recordAt(latest)
+		record = m.changes.RecordAt(latest)
 	}
 	if record != nil {
-		decodeAccount(key, record, a)
+		schema.DecodeAccount(key, record, a)
 	}
 	return record != nil
 }
 
 // putAccount writes an account that the posting with a number has changed.
 func (m *machine) putAccount(at *hashedKey, a *money.Account, number uint64) {
-	size := chargedAccountBytes(&a.Balances)
-	m.meter.copied += len(at.key) + size + typedFreeBytes
-	v := m.changes.putTyped(at.hashes, overlay.KindAccount, len(at.key), size).Account()
+	size := schema.ChargedAccountBytes(&a.Balances)
+	m.meter.copied += len(at.key) + size + writeset.TypedFreeBytes
+	v := m.changes.PutTyped(at.hashes, overlay.KindAccount, len(at.key), size).Account()
 	v.Available, v.Held, v.Posting = a.Available, a.Held, number
 	v.Terms = a.Terms
 	if v.HasLimits = a.Limits.Any(); v.HasLimits {
-		m.changes.overlay.SetLimits(&a.Limits)
+		m.changes.Overlay.SetLimits(&a.Limits)
 	}
 }
 
@@ -217,3 +124,11 @@ func (l *fieldList) bytes(name string, value []byte) {
 }
 func (l *fieldList) text(name, value string)     { l.bytes(name, []byte(value)) }
 func (l *fieldList) number(name string, n int64) { l.bytes(name, strconv.AppendInt(nil, n, 10)) }
+
+// ACCOUNT with AT is answered from postings, outside the machine. Its answer travels as the account's record, with the balances of the moment.
+
+// PastAccountReply is the reply to ACCOUNT with AT. It has no floor and no state, which may have been altered since.
+func PastAccountReply(key, record []byte) Reply {
+	a, _ := schema.AccountOf(key, record)
+	return Map(moneyOf(&a)...)
+}

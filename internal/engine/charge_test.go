@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/glob"
+	"holdout/internal/engine/schema"
 	"holdout/internal/format"
 )
 
@@ -22,7 +23,7 @@ var onOneKey = []string{
 	"GETSET k v", "GETEX k", "GETEX k EX 900", "GETEX k PERSIST", "GETEX k PXAT 1", "GETDEL k", "STRLEN k", `APPEND k ""`, "APPEND k v",
 	"SETRANGE k 0 v", "SETRANGE j 1000000 v", "GETRANGE k 0 -1", "SUBSTR k 0 0", "INCR k", "DECR j", "INCRBY j 1", "DECRBY k 1", "INCRBYFLOAT k 1", "INCRBYFLOAT j 1",
 	"EXISTS k", "TOUCH k", "TYPE k", "DEL k", "UNLINK k", "RENAME k j", "RENAMENX k j", "COPY k j REPLACE", "WATCH k",
-	"EXPIRE k 900", "PEXPIRE k 900000", "EXPIREAT k 9000000000", "PEXPIREAT k 9000000000000", "PERSIST k", "TTL k", "PTTL k", "EXPIRETIME k", "PEXPIRETIME k", "TIME", "RESEND",
+	"EXPIRE k 900", "PEXPIRE k 900000", "EXPIREAT k 9000000000", "PEXPIREAT k 9000000000000", "PERSIST k", "TTL k", "PTTL k", "EXPIRETIME k", "PEXPIRETIME k", "TIME", "RESEND", "IMPORT ACCOUNT 0 a",
 }
 
 // allocated is what running c takes, with its reply and effects thrown away.
@@ -195,7 +196,7 @@ func TestAnExpiryOutlastsTheScriptThatWasToldOfIt(t *testing.T) {
 		w.expect("HOLD h a b 7 EX 1", "3")
 		w.wait(2 * time.Second)
 		c, _ := Script([]byte("TRANSFER t a b 1\n"+settle), words("h t a b"), nil, false)
-		if got := show(w.do(c)); got != show(replySettled(stateExpired)) {
+		if got := show(w.do(c)); got != show(replySettled(schema.StateExpired)) {
 			t.Fatalf("%s: got %s", settle, got)
 		}
 		w.expect("BALANCE a b", "[[10, 0], [0, 0]]")

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"holdout/internal/engine/command"
+	"holdout/internal/engine/paging"
+	"holdout/internal/engine/schema"
 )
 
 var mebibyte = strings.Repeat("v", MaxValueBytes)
@@ -76,12 +78,12 @@ func TestOnlyCommandsThatPayForValuesNeedThem(t *testing.T) {
 			x := NewExecutor(Records{"kk": record}, Entry{Times: Times{Time: w.x.Time()}}, testRetention, w.x.secret)
 			return fmt.Sprint(show(x.Run(c)), x.Finish().Effects)
 		}
-		given, abridged := Abridge(key, whole, int(Named([]Command{c}).Limit(0)))
-		if abridged != (c.Cost().Values == 0) || !Sound(key, given) || run(c, given) != run(c, whole) {
+		given, abridged := schema.Abridge(key, whole, int(Named([]Command{c}).Limit(0)))
+		if abridged != (c.Cost().Values == 0) || !schema.Sound(key, given) || run(c, given) != run(c, whole) {
 			t.Errorf("%s, which pays for %d values, gives %.80s from %.40q", line, c.Cost().Values, run(c, given), given)
 		}
 		if c = c.Limited(999); c.Cost().Values > 0 {
-			given, _ = Abridge(key, whole, int(Named([]Command{c}).Limit(0)))
+			given, _ = schema.Abridge(key, whole, int(Named([]Command{c}).Limit(0)))
 			x := NewExecutor(Records{"kk": given}, Entry{Times: Times{Time: w.x.Time()}}, testRetention, w.x.secret)
 			reply := x.Run(c)
 			if want := (Need{Longest: 1000, Total: 1000 * c.Cost().Values}); reply.Kind != KindDeferred || reply.Need() != want || x.Size() > 0 {
@@ -119,14 +121,14 @@ func TestADeferredCommandStopsItsOwnChainAndNoOther(t *testing.T) {
 	offer(3, 0, "deferred 4")
 	w.expect("EXISTS big", "1")
 	offer(4, 1, "5", incr.Chained(9))
-	if s := decodeStream(nil, w.stored[string(streamKey(stream))].Value); len(s.stops) > 0 {
-		t.Errorf("the stream still has the stops %v", s.stops)
+	if s := schema.DecodeStream(nil, w.stored[string(schema.StreamKey(stream))].Value); len(s.Stops) > 0 {
+		t.Errorf("the stream still has the stops %v", s.Stops)
 	}
 }
 
 func TestASlowPatternCostsMore(t *testing.T) {
 	cost := func(pattern string) int {
-		s, _ := ParseScan(words("SCAN 0 COUNT 1000 MATCH " + pattern))
+		s, _ := paging.ParseScan(words("SCAN 0 COUNT 1000 MATCH " + pattern))
 		return s.Cost()
 	}
 	long := strings.Repeat("0", 500)

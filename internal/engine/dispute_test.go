@@ -3,6 +3,9 @@ package engine
 import (
 	"bytes"
 	"testing"
+
+	"holdout/internal/engine/reach"
+	"holdout/internal/engine/schema"
 )
 
 // The leader drops a whole read that asks for one disputed record, so Touches must know every key that is fetched.
@@ -18,11 +21,11 @@ func TestACommandTouchesEveryRecordThatIsFetchedForIt(t *testing.T) {
 	}
 	for name, c := range commands {
 		for _, fetched := range Named([]Command{c}).Keys() {
-			if !Touches(c, func(key []byte) bool { return bytes.Equal(key, fetched) }, nil) {
+			if !reach.Touches(c, func(key []byte) bool { return bytes.Equal(key, fetched) }, nil) {
 				t.Errorf("%s fetches %q without touching it", name, fetched)
 			}
 		}
-		if Touches(c, func(key []byte) bool { return string(key[1:]) == "other" }, nil) {
+		if reach.Touches(c, func(key []byte) bool { return string(key[1:]) == "other" }, nil) {
 			t.Errorf("%s touches a record that it does not name", name)
 		}
 	}
@@ -31,9 +34,9 @@ func TestACommandTouchesEveryRecordThatIsFetchedForIt(t *testing.T) {
 // A batch is checked before any of its commands has run, so the payment that is refunded may have no record yet.
 func TestARefundTouchesItsTotalBeforeItsPaymentIsMade(t *testing.T) {
 	script, _ := Script(nil, words("t"), nil, false)
-	total := siblingKey(NamespaceRefunds, []byte("it"))
+	total := schema.SiblingKey(NamespaceRefunds, []byte("it"))
 	for name, c := range map[string]Command{"a refund": mustParse(t, "POST r REFUND t LEGS b a 1"), "a script": script} {
-		if !Touches(c, func(key []byte) bool { return bytes.Equal(key, total) }, Records{"it": nil}) {
+		if !reach.Touches(c, func(key []byte) bool { return bytes.Equal(key, total) }, Records{"it": nil}) {
 			t.Errorf("%s may write the total of the refunds without touching it", name)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"holdout/internal/engine/command"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
 	"holdout/internal/posting"
@@ -22,7 +23,7 @@ func TestEffectsOnOneKeyCoalesce(t *testing.T) {
 	}
 	bound := w.x.Size()
 	entry := w.commit()
-	size := len(AppendEffects(nil, entry.Effects))
+	size := len(logentry.AppendEffects(nil, entry.Effects))
 	records := slices.DeleteFunc(slices.Clone(entry.Effects), func(e Effect) bool { _, isBlock := posting.ParseKey(e.Key); return isBlock })
 	if len(records) != 1002 || size > bound {
 		t.Errorf("%d records, and effects of %d bytes; want 1002, and at most %d", len(records), size, bound)
@@ -177,7 +178,7 @@ func BenchmarkDecodeEntry(b *testing.B) {
 	encoded := benchmarkLeader(b, transferArgs)
 	b.ResetTimer()
 	for done := 0; done < b.N; done += benchmarkBatch {
-		if _, err := DecodeEntry(encoded); err != nil {
+		if _, err := logentry.DecodeEntry(encoded); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -6,7 +6,9 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/engine/command"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/engine/money"
+	"holdout/internal/engine/schema"
 	"holdout/internal/format"
 )
 
@@ -34,7 +36,7 @@ func runAmongMoney(t *testing.T, c Command) {
 	for key, e := range w.stored {
 		if key[0] == NamespaceAccount {
 			var a money.Account
-			decodeAccount(e.Key, e.Value, &a)
+			schema.DecodeAccount(e.Key, e.Value, &a)
 			accounts, total = accounts+1, total+a.Available+a.Held
 		}
 	}
@@ -105,8 +107,8 @@ func TestTheLeaderRefusesForgedCommands(t *testing.T) {
 }
 
 func FuzzDecodeEntry(f *testing.F) {
-	entry := Entry{Format: format.First, Times: Times{Time: testEpoch, Skew: 0, Uptime: 3}, Writes: 7, Effects: []Effect{{[]byte("ka"), []byte("v"), 5}, {[]byte("kb"), nil, 0}, {[]byte("kc"), []byte{}, 0}}}
-	if decoded, _ := DecodeEntry(entry.Append(nil)); !reflect.DeepEqual(decoded, entry) {
+	entry := Entry{Format: format.First, Times: Times{Time: testEpoch, Skew: 0, Uptime: 3}, Writes: 7, Effects: []Effect{{Key: []byte("ka"), Value: []byte("v"), Due: 5}, {Key: []byte("kb")}, {Key: []byte("kc"), Value: []byte{}}}}
+	if decoded, _ := logentry.DecodeEntry(entry.Append(nil)); !reflect.DeepEqual(decoded, entry) {
 		f.Fatalf("got %v, want %v", decoded, entry)
 	}
 	f.Add(entry.Append(nil))
@@ -116,16 +118,16 @@ func FuzzDecodeEntry(f *testing.F) {
 	}
 	f.Add(w.x.Finish().Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		header, _ := DecodeEntryHeader(data)
-		entry, err := DecodeEntry(data)
+		header, _ := logentry.DecodeEntryHeader(data)
+		entry, err := logentry.DecodeEntry(data)
 		if err != nil {
 			return
 		}
-		again, err := DecodeEntry(entry.Append(nil))
+		again, err := logentry.DecodeEntry(entry.Append(nil))
 		if entry.Format >= format.Third { // effects that follow from postings come back in another order
 			entry.Effects, again.Effects = sortedEffects(entry), sortedEffects(again)
 		}
-		entry.notes, again.notes = nil, nil
+		entry.Notes, again.Notes = nil, nil
 		if err != nil || !reflect.DeepEqual(again, entry) || header.Time != entry.Time || header.Writes != entry.Writes {
 			t.Fatalf("%v came back as %v with header %v: %v", entry, again, header, err)
 		}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"holdout/internal/engine/command"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/format"
 	"holdout/internal/lab/golden"
 )
@@ -26,7 +27,8 @@ OPEN c -5 FLOOR -9 ASSET USD STRICT; ACCOUNT c; ALTER x1 c FLOOR NONE STATE NODE
 POST p1 MEMO m LEGS a b 1 b a ALL; POST p2 HOLD h6 KEEP LEGS a b 2; POST p3 REFUND p2 FORCE LEGS b a 1; POST p4 LEGS a c 1
 INCR n & GET n & TRANSFER t5 a b 1; EVAL source key argument; RESEND & TRANSFER t6 a b 999
 TRANSFER t7 bank a 2000; HOLD h7 a b UPTO 9999; ADJUST x3 h7 BY -900; POST p5 HOLD h7 KEEP LEGS a b 5 a b 0; POST p6 REFUND h7 DRAWS LEGS b a 1; RELEASE h7; POST p7 HOLD h7 LATE LEGS a b 2
-OPEN d 50 DAILY 20 MONTHLY 30 CEILING 60 ZONE +05:30; HOLD h8 d b 15; TRANSFER t8 d b 6; TRANSFER t9 a d 11; RELEASE h8; ALTER x4 d DAILY NONE ZONE -03:00`
+OPEN d 50 DAILY 20 MONTHLY 30 CEILING 60 ZONE +05:30; HOLD h8 d b 15; TRANSFER t8 d b 6; TRANSFER t9 a d 11; RELEASE h8; ALTER x4 d DAILY NONE ZONE -03:00
+IMPORT ACCOUNT 5 e USD 1 2; IMPORT HOLD 0 2 h9 e c 3 2; RESEND AT 5 & OPEN f 0`
 
 func goldenCommand(t testing.TB, text string) Command {
 	if args := words(text); string(args[0]) == "EVAL" {
@@ -68,7 +70,7 @@ func expectOlderEntries(t *testing.T, v format.Version, lines []string) {
 	for _, line := range lines {
 		parts := strings.Split(strings.TrimSpace(line), "\t")
 		encoded, _ := hex.DecodeString(parts[2])
-		entry, err := DecodeEntry(encoded)
+		entry, err := logentry.DecodeEntry(encoded)
 		if err != nil || !bytes.Equal(entry.Append(nil), encoded) {
 			t.Fatalf("the entry of %s is read as %+v, %v", parts[0], entry, err)
 		}

@@ -1,33 +1,31 @@
 package engine
 
 import (
+	"time"
+
 	"holdout/internal/codec"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/engine/money"
+	"holdout/internal/engine/schema"
+	"holdout/internal/engine/writeset"
 	"holdout/internal/format"
 	"holdout/internal/posting"
 )
 
 // Every change of an account goes through post, which writes the account's record and a posting.
-// The executor and its overlay work on the records. The log carries the postings instead: see expand.go.
+// The executor and its overlay work on the records. The log carries the postings instead: see package logentry.
 
 // ledger is the executor's state for making postings.
 type ledger struct {
 	posting    posting.Posting // the next one; its sides are the accounts that the running command has loaded
 	from, to   hashedKey       // the keys of those accounts
 	block      posting.Encoder // finished blocks are among the changes, like any record
-	ids        []byte          // an item for each command in the entry's blocks: see idForm
+	ids        []byte          // an item for each command in the entry's blocks: see IDForm
 	entryStart posting.Cursor  // of the last posting before the unfinished entry
 
 	// largeCommand tells that the running command has a block to itself, which may be huge. Its ids are then
-	// described in place, so that a LOOKUP, which is cheap for a client, never fetches more than largeBlockBytes.
+	// described in place, so that a LOOKUP, which is cheap for a client, never fetches more than LargeBlockBytes.
 	largeCommand bool
-}
-
-const largeBlockBytes = 4 * posting.BlockBytes
-
-// LastPosting is the cursor of the latest posting. It is zero if there is none.
-func (t Times) LastPosting() posting.Cursor {
-	return posting.Cursor{Time: t.PostingTime, Number: t.Postings}
 }
 
 // keepsLedger reports whether the position is of format.Third or later, as all that an executor makes are. A read may not know the format, but every such entry has a retention.
@@ -38,12 +36,13 @@ const maxForkStepMillis = 10_000
 
 // nextCursor is that of the next posting. Its time is the time of day, unless that has been set back.
 func (m *machine) nextCursor() posting.Cursor {
-	today := uint64(max(m.now.OfDay(m.skew).millis(), 1))
+	today := uint64(max(m.now.OfDay(m.skew).Millis(), 1))
 	least := max(m.lastPosting.Time, m.postingFloor)
 	next := posting.Cursor{Time: max(least, today), Number: m.lastPosting.Number + 1}
-	if next.Number == m.lastFork && today <= least {
+	if next.Number == m.lastFork && today <= least && !m.resending.dated {
 		// The postings' time stands still, so only a step can tell the new ones from lost ones with their numbers.
 		// Its size depends on the time of day, since an earlier fork from the same position has taken a step too.
+		// A dated posting takes none, which would put it after the rest of its import.
 		next.Time += 1 + today%maxForkStepMillis
 	}
 	return next
@@ -104,69 +103,88 @@ func (m *machine) post(kind posting.Kind, amount int64) bool {
 }
 
 // conclude ends a command that has made postings, and records the id that they name.
-func (m *machine) conclude(id []byte, d *decision, form idForm) {
+func (m *machine) conclude(id []byte, d *schema.Decision, form logentry.IDForm) {
 	l := m.ledger
-	if l.largeCommand && form == idWhole {
-		form = idNone // an ordinary effect repeats the id, but spares a copy of a record that may be long
+	if l.largeCommand && form == logentry.IDWhole {
+		form = logentry.IDNone // an ordinary effect repeats the id, but spares a copy of a record that may be long
 	}
 	switch l.ids = append(l.ids, byte(form)); form {
-	case idNone:
+	case logentry.IDNone:
 		m.decide(id, d)
-	case idWhole:
+	case logentry.IDWhole:
 		l.ids = codec.AppendBytes(l.ids, m.putDecision(id, d, true))
-	case idHold, idPaidHold:
+	case logentry.IDHold, logentry.IDPaidHold:
 		m.putDecision(id, d, true)
-		l.ids = codec.AppendInt(append(l.ids, d.arguments[:]...), d.deadline)
-		if form == idPaidHold {
-			l.ids = codec.AppendBool(l.ids, d.upTo)
+		l.ids = codec.AppendInt(append(l.ids, d.Arguments[:]...), d.Deadline)
+		if form == logentry.IDPaidHold {
+			l.ids = codec.AppendBool(l.ids, d.UpTo)
 		}
 	default:
 		m.putPayment(id, d)
-		l.ids = codec.AppendInt(append(l.ids, d.arguments[:]...), d.forgetAt)
+		l.ids = codec.AppendInt(append(l.ids, d.Arguments[:]...), d.ForgetAt)
 	}
 }
 
 // concludeWithoutID ends an OPEN.
 func (m *machine) concludeWithoutID() {
-	m.ledger.ids = append(m.ledger.ids, byte(idNone))
+	m.ledger.ids = append(m.ledger.ids, byte(logentry.IDNone))
 }
 
 // endBlock finishes the block if it has at least so many bytes. No savepoint may be in use.
 func (m *machine) endBlock(atLeast int) {
 	if b := &m.ledger.block; b.Size() >= max(atLeast, 1) {
-		key := blockKey(b.Header().First)
-		m.changes.put(key, m.hashesOf(key), b.Finish(), 0, note{lasting: true})
+		key := schema.BlockKey(b.Header().First)
+		m.changes.Put(key, m.hashesOf(key), b.Finish(), 0, logentry.Note{Lasting: true})
 	}
-}
-
-func blockKey(first uint64) []byte {
-	return posting.AppendKey(make([]byte, 0, posting.KeyBytes), first)
 }
 
 // mustStop reports whether a MULTI or a script will be undone anyway. It is asked between their commands.
 func (m *machine) mustStop() bool { return m.meter.runaway() || m.ledger != nil && m.ledger.outgrown() }
 
 // outgrown reports whether the running command must be run again, as a large one.
-func (l *ledger) outgrown() bool { return !l.largeCommand && l.block.Size() > largeBlockBytes }
+func (l *ledger) outgrown() bool { return !l.largeCommand && l.block.Size() > schema.LargeBlockBytes }
 
-// savepoint is a state of the machine that rollBack can return to, until the client's command ends.
+// savepoint is a state of the machine that RollBack can return to, until the client's command ends.
 type savepoint struct {
-	changes     changesMark
+	changes     writeset.Mark
 	block       posting.Savepoint
 	ids         int
 	lastPosting posting.Cursor
 }
 
 func (m *machine) save(s *savepoint) {
-	m.changes.save(&s.changes)
+	m.changes.Save(&s.changes)
 	m.ledger.block.Save(&s.block)
 	s.ids, s.lastPosting = len(m.ledger.ids), m.lastPosting
 }
 
 func (m *machine) rollBack(to *savepoint) {
-	m.changes.rollBack(to.changes)
+	m.changes.RollBack(to.changes)
 	if l := m.ledger; l != nil {
 		l.block.RollBack(to.block)
 		l.ids, m.lastPosting = l.ids[:to.ids], to.lastPosting
+	}
+}
+
+// Invariant: no later entry has a posting whose time is before an entry's ClosedUntil. So a period that ends by then
+// can be exported, however the clocks are set afterwards. See journal/bug-closed-period-gets-postings.md.
+
+const (
+	// floorMargin is how far the floor stays behind the time of day, so that an ordinary correction of the clocks does not meet it.
+	floorMargin = time.Minute
+	// floorSpeed limits the floor to a multiple of the pace of the log's time. It so catches up with clocks
+	// that were set forward, but clocks that are a year ahead for a second raise it by only two seconds.
+	floorSpeed = 2
+)
+
+// raisePostingFloor closes the time that has passed without a posting. It is called once for each entry.
+func (x *Executor) raisePostingFloor() {
+	passed := x.now.Millis() - x.floorRaisedAt.Millis()
+	x.floorRaisedAt = x.now
+	closed := int64(max(x.lastPosting.Time, x.postingFloor))
+	wanted := x.now.OfDay(x.skew).Millis() - floorMargin.Milliseconds()
+	x.postingFloor = uint64(max(closed, min(wanted, closed+floorSpeed*passed)))
+	if x.importing || x.lastPosting.Number == 0 || x.postingFloor == x.lastPosting.Time {
+		x.postingFloor = 0
 	}
 }

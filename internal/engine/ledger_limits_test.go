@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"holdout/internal/engine/command"
+	"holdout/internal/engine/logentry"
+	"holdout/internal/engine/reach"
+	"holdout/internal/engine/schema"
 	"holdout/internal/format"
 	"holdout/internal/posting"
 )
@@ -167,7 +170,7 @@ func TestARefundOfAnOriginalWhosePostingsAreMissingSpendsNothing(t *testing.T) {
 	w.expect("OPEN a 9", "1")
 	w.expect("OPEN b 0", "1")
 	w.expect("TRANSFER t a b 5", "4")
-	delete(w.stored, string(blockKey(3)))
+	delete(w.stored, string(schema.BlockKey(3)))
 	w.expect("POST r REFUND t LEGS b a 1", show(replyPostingsGone))
 	w.expect("LOOKUP r", "nil")
 	w.expect("TRANSFER t a b 5", "4")
@@ -193,7 +196,7 @@ func TestAMemoDoesNotMakeAHoldLarge(t *testing.T) {
 	w.expect("OPEN "+payer+" 9", "1")
 	w.expect("OPEN b 0", "1")
 	w.expect("HOLD h "+payer+" b 1 EX 5 MEMO "+strings.Repeat("m", posting.MaxMemoBytes), "8")
-	if !Urgent(w.stored["ih"]) {
+	if !logentry.Urgent(w.stored["ih"]) {
 		t.Error("its expiry would wait behind that of keys")
 	}
 	w.expect("HOLD g "+payer+" b 1 MEMO "+strings.Repeat("m", posting.MaxMemoBytes+1), show(command.ReplyLongMemo))
@@ -219,7 +222,7 @@ func TestACommandTouchesTheRecordsThatItsIDsLeadTo(t *testing.T) {
 			t.Errorf("%s needs %q", name, missing)
 		}
 		for _, fetched := range missing {
-			if !Touches(tc.command, func(key []byte) bool { return bytes.Equal(key, fetched) }, view) {
+			if !reach.Touches(tc.command, func(key []byte) bool { return bytes.Equal(key, fetched) }, view) {
 				t.Errorf("%s fetches %q without touching it", name, fetched)
 			}
 		}

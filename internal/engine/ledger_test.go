@@ -15,6 +15,7 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/engine/money"
+	"holdout/internal/engine/schema"
 	"holdout/internal/format"
 	"holdout/internal/posting"
 )
@@ -34,7 +35,7 @@ func (w *world) eachPosting(from uint64, visit func(*posting.Posting)) {
 	var d posting.Decoder
 	var last posting.Cursor
 	for last.Number < w.last.Postings {
-		h := d.Reset(w.stored[string(blockKey(last.Number+1))].Value)
+		h := d.Reset(w.stored[string(schema.BlockKey(last.Number+1))].Value)
 		if h.First != last.Number+1 || h.PreviousTime != last.Time {
 			w.t.Fatalf("the block %+v follows the posting %v", h, last)
 		}
@@ -361,7 +362,7 @@ func (a *audit) step() {
 	case form < 40:
 		var parts []Command
 		if form < 25 {
-			parts, wants = append(parts, mustParse(a.t, "SET k "+strings.Repeat("v", largeBlockBytes))), append(wants, "OK")
+			parts, wants = append(parts, mustParse(a.t, "SET k "+strings.Repeat("v", schema.LargeBlockBytes))), append(wants, "OK")
 		}
 		for range 1 + a.dice.IntN(8) {
 			r := a.next()
@@ -420,11 +421,11 @@ func (a *audit) settle() {
 	for key, e := range a.stored {
 		if key[0] == NamespaceAccount {
 			var stored money.Account
-			if decodeAccount(e.Key, e.Value, &stored); stored.Balances != a.replayed[key[1:]] {
+			if schema.DecodeAccount(e.Key, e.Value, &stored); stored.Balances != a.replayed[key[1:]] {
 				a.t.Fatalf("%s has %v, but its postings give %v", key, stored.Balances, a.replayed[key[1:]])
 			}
 		}
-		account, amount := HoldBalance(e.Key, e.Value)
+		account, amount := schema.HoldBalance(e.Key, e.Value)
 		excess[string(account)] += amount
 	}
 	for account, amount := range excess {
@@ -496,7 +497,7 @@ func (a *audit) sweepAll() {
 // restore starts a new cluster from what a backup would have.
 func (a *audit) restore() {
 	maps.DeleteFunc(a.stored, func(_ string, e Effect) bool {
-		return e.Key[0] != posting.Namespace && !Lasting(e.Key, e.Value, a.last.Times)
+		return e.Key[0] != posting.Namespace && !schema.Lasting(e.Key, e.Value, a.last.Times)
 	})
 	a.last.Times, a.wall = a.last.Restored(), a.wall+Time(time.Second)
 	a.failOver()
@@ -519,7 +520,7 @@ func TestTheLedgerAgreesWithANaiveBook(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			a := &audit{world: newLedgerWorld(t), dice: rand.New(rand.NewPCG(seed, 7)), replayed: map[string]posting.Balances{}, seen: seen, cites: seed >= *ledgerSeeds+withLimits}
 			a.hasLimits = seed >= *ledgerSeeds && !a.cites
-			a.book = book{accounts: map[string]bookAccount{}, ids: map[string]bookID{}, lumped: map[string]bool{}, past: map[int]bookID{}, now: testEpoch.millis()}
+			a.book = book{accounts: map[string]bookAccount{}, ids: map[string]bookID{}, lumped: map[string]bool{}, past: map[int]bookID{}, now: testEpoch.Millis()}
 			if a.cites {
 				a.book.keptFor = (4 * testRetention).Milliseconds()
 				a.x.RaisePostingRetention(4 * testRetention)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"holdout/internal/engine/money"
+	"holdout/internal/engine/schema"
 	"holdout/internal/posting"
 )
 
@@ -11,7 +12,7 @@ import (
 // Money that is captured was counted when it was held.
 
 // millisOfDay is the clock that TIME shows.
-func (m *machine) millisOfDay() int64 { return m.now.OfDay(m.skew).millis() }
+func (m *machine) millisOfDay() int64 { return m.now.OfDay(m.skew).Millis() }
 
 // judgeLimits checks a debit of the next posting's payer and a credit of its payee. Every LIMIT and CEILING must be decided here.
 func (m *machine) judgeLimits(place, debit, credit int64) money.Verdict {
@@ -37,8 +38,8 @@ func (m *machine) spend(amount int64) {
 }
 
 // postBack makes a posting that gives money of a hold back to its payer, who is loaded.
-func (m *machine) postBack(hold *decision, kind posting.Kind, amount int64) {
-	money.GiveBack(&m.ledger.posting.From.Limits, m.millisOfDay(), hold.countedOn, amount)
+func (m *machine) postBack(hold *schema.Decision, kind posting.Kind, amount int64) {
+	money.GiveBack(&m.ledger.posting.From.Limits, m.millisOfDay(), hold.CountedOn, amount)
 	m.post(kind, amount)
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/engine/logclock"
 	"holdout/internal/format"
 	"holdout/internal/posting"
 )
@@ -15,7 +16,7 @@ func (w *world) setClock(text string) {
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	w.x.SetSkew(Skew(TimeOf(at) - w.wall))
+	w.x.SetSkew(Skew(logclock.TimeOf(at) - w.wall))
 	w.commit()
 }
 

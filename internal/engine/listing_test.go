@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"holdout/internal/engine/paging"
 )
 
 func TestAListingIsConfirmedOnlyWhileItIsTrue(t *testing.T) {
@@ -25,7 +27,7 @@ func TestAListingIsConfirmedOnlyWhileItIsTrue(t *testing.T) {
 		{then: "RENAME k other", narrow: true, accounts: true},
 		{then: "PEXPIRE k 1", wait: time.Second, accounts: true},
 		{then: "PEXPIRE k 5000", wait: time.Second, keys: true, accounts: true},
-		{then: "MSET other v" + strings.Repeat(" k v", recentWritesKept), accounts: true},
+		{then: "MSET other v" + strings.Repeat(" k v", paging.RecentWritesKept), accounts: true},
 		{then: "BALANCE a", wait: 11 * time.Second},
 		{then: "SET other v", failOver: true},
 	} {
@@ -33,14 +35,14 @@ func TestAListingIsConfirmedOnlyWhileItIsTrue(t *testing.T) {
 		w.expect("OPEN a 10", "1")
 		w.expect("OPEN b 0", "1")
 		w.do(mustParse(t, "SET k v EX 10"))
-		page := Page{Keys: [][]byte{key}, Records: [][]byte{w.stored[string(key)].Value}, Last: math.MaxUint64, At: w.commit().Time}
+		page := paging.Page{Keys: [][]byte{key}, Records: [][]byte{w.stored[string(key)].Value}, Last: math.MaxUint64, At: w.commit().Time}
 		if c.narrow {
 			page.First, page.Last = w.x.secret.Hash(key), w.x.secret.Hash(key)
 		}
-		listing := Listing{}.With(page, w.x.secret)
+		listing := paging.Listing{}.With(page, w.x.secret)
 		w.do(mustParse(t, c.then))
-		w.x.Advance(page.At.add(c.wait))
-		if listing = listing.With(Page{First: page.Last, Last: page.Last, At: w.commit().Time}, w.x.secret); c.failOver {
+		w.x.Advance(page.At.Add(c.wait))
+		if listing = listing.With(paging.Page{First: page.Last, Last: page.Last, At: w.commit().Time}, w.x.secret); c.failOver {
 			w.failOver()
 		}
 		for ofAccounts, want := range map[bool]bool{false: c.keys, true: c.accounts} {

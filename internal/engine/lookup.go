@@ -2,117 +2,132 @@ package engine
 
 import (
 	"bytes"
-	"time"
 
+	"holdout/internal/engine/logclock"
+	"holdout/internal/engine/schema"
 	"holdout/internal/posting"
 )
 
 // lookup answers LOOKUP.
 func (m *machine) lookup(id []byte) Reply {
-	var d decision
+	var d schema.Decision
 	if !m.recall(id, &d) {
 		return Nil()
 	}
+	if m.complete(id, &d); !m.maySee(&d) {
+		return replyForeignID
+	}
 	p := m.pairsOf(id, &d)
-	if d.countsPaid {
+	if d.CountsPaid {
 		p.number("refundable", new(m.bookOf(id, &d)).refundable())
 	}
 	return Map(p...)
 }
 
-// pairsOf lists all that LOOKUP gives of a known id, except what is refundable. For an open hold it reads no other record.
-func (m *machine) pairsOf(id []byte, d *decision) fieldList {
-	if d.state == stateHeld && m.keepsLedger() {
-		d.upgradeHold()
-	}
-	if !d.described && d.block != 0 {
+// complete adds to the record of a payment what it keeps elsewhere. That of a hold lacks nothing.
+func (m *machine) complete(id []byte, d *schema.Decision) {
+	if !d.Described && d.Block != 0 {
 		m.describeFromBlock(d)
 	}
-	if d.payeeLiesAside() {
-		d.restorePayee(new(m.refundsOf(id, d)))
+	if d.PayeeLiesAside() {
+		d.RestorePayee(new(m.refundsOf(id, d)))
+	}
+}
+
+// pairsOf lists all that LOOKUP gives of a complete record, except what is refundable. For an open hold it reads no other record.
+func (m *machine) pairsOf(id []byte, d *schema.Decision) fieldList {
+	if d.State == schema.StateHeld && m.keepsLedger() {
+		d.UpgradeHold()
 	}
 	p := make(fieldList, 0, 32)
-	p.text("state", d.state.String())
-	if d.state.refused() { // the fields of release 1.1.0 come first, since a script may read them by their places
-		if p.text("reason", refusalTexts[d.state].code); d.blamesLeg() {
-			p.number("leg", d.refusedLeg())
+	p.text("state", d.State.String())
+	if d.State.Refused() { // the fields of release 1.1.0 come first, since a script may read them by their places
+		if p.text("reason", refusalTexts[d.State].code); blamesLeg(d) {
+			p.number("leg", refusedLeg(d))
 		}
 	}
 	switch {
-	case d.verb.hasLegs() && d.from != nil:
-		p.number("amount", d.first)
-	case d.state.granted():
-		p.number("amount", d.amount)
+	case d.Verb.HasLegs() && d.From != nil:
+		p.number("amount", d.First)
+	case d.State.Granted():
+		p.number("amount", d.Amount)
 	}
 	switch {
-	case d.state == stateVoided:
+	case d.State == schema.StateVoided:
 		p.text("hold", "none")
-	case d.state == stateCaptured:
-		p.number("captured", d.taken())
+	case d.State == schema.StateCaptured:
+		p.number("captured", d.Taken())
 	}
-	if d.from != nil {
-		p.bytes("from", d.from[1:])
-		p.bytes("to", d.to[1:])
+	if d.From != nil {
+		p.bytes("from", d.From[1:])
+		p.bytes("to", d.To[1:])
 	}
-	if d.verb != verbUnknown {
+	if d.Verb != schema.VerbUnknown {
 		m.listDetails(&p, id, d)
 	}
-	if d.state.granted() && d.state != stateCaptured { // release 1.3.0 lacks the pair in these states, so it comes last
-		p.number("captured", d.taken())
+	if d.State.Granted() && d.State != schema.StateCaptured { // release 1.3.0 lacks the pair in these states, so it comes last
+		p.number("captured", d.Taken())
 	}
-	if d.countsPaid {
+	if d.CountsPaid {
 		p.number("paid", new(m.bookOf(id, d)).paid())
 	}
-	if len(d.ref) > 0 {
-		p.bytes("ref", d.ref)
+	if len(d.Ref) > 0 {
+		p.bytes("ref", d.Ref)
 	}
 	return p
 }
 
-// taken is all that CAPTURE and POST have drawn on a hold. One that is open, released or expired may have paid too.
-func (d *decision) taken() int64 { return addUpToMax(d.drawn, d.captured) }
-
-func (m *machine) listDetails(p *fieldList, id []byte, d *decision) {
-	p.number("legs", d.legs)
-	if d.described {
-		p.number("time", int64(d.time))
-		p.bytes("user", d.user)
-		p.bytes("memo", d.memo)
+func (m *machine) listDetails(p *fieldList, id []byte, d *schema.Decision) {
+	p.number("legs", d.Legs)
+	if d.Described {
+		p.number("time", int64(d.Time))
+		p.bytes("user", d.User)
+		p.bytes("memo", d.Memo)
 	}
-	if d.number != 0 && d.time != 0 {
-		p.bytes("cursor", posting.Cursor{Time: d.time, Number: d.number}.Append(nil))
+	if d.Number != 0 && d.Time != 0 {
+		p.bytes("cursor", posting.Cursor{Time: d.Time, Number: d.Number}.Append(nil))
 	}
-	if d.payment() != 0 {
-		p.number("refunded", m.refundsOf(id, d).ofFirstPair())
+	if d.Payment() != 0 {
+		p.number("refunded", m.refundsOf(id, d).OfFirstPair())
 	}
-	if d.state == stateHeld {
-		if p.number("held", d.amount); d.deadline != 0 {
-			p.number("deadline", shifted(int64(d.deadline), (m.holdLag+time.Duration(m.skew)).Milliseconds()))
+	if d.State == schema.StateHeld {
+		if p.number("held", d.Amount); d.Deadline != 0 {
+			p.number("deadline", logclock.Shifted(int64(d.Deadline), m.holdClockBehind()))
 		}
 	}
 }
 
 // describeFromBlock completes a record that points at its postings. It leaves the record as it is if they are gone.
-func (m *machine) describeFromBlock(d *decision) {
+func (m *machine) describeFromBlock(d *schema.Decision) {
 	var block posting.Decoder
 	if !m.findPostings(d, &block) {
 		return
 	}
 	// The reply must not refer to a block that is still being written.
 	p := &block.Posting
-	d.described, d.time, d.user, d.memo, d.ref = true, p.Cursor.Time, bytes.Clone(p.User), bytes.Clone(p.Memo), bytes.Clone(p.Ref)
-	d.from, d.to = append([]byte{NamespaceAccount}, p.From.Name...), append([]byte{NamespaceAccount}, p.To.Name...)
-	if d.verb == verbTransfer {
-		d.first = p.Amount
+	d.Described, d.Time, d.User, d.Memo, d.Ref = true, p.Cursor.Time, bytes.Clone(p.User), bytes.Clone(p.Memo), bytes.Clone(p.Ref)
+	d.From, d.To = append([]byte{NamespaceAccount}, p.From.Name...), append([]byte{NamespaceAccount}, p.To.Name...)
+	if d.Verb == schema.VerbTransfer {
+		d.First = p.Amount
 	}
 }
 
 // findPostings leaves a decoder at the first posting of a record that points at its block, and reports whether it is still kept.
-func (m *machine) findPostings(d *decision, block *posting.Decoder) bool {
-	if l := m.ledger; l != nil && l.block.Header().First == d.block {
+func (m *machine) findPostings(d *schema.Decision, block *posting.Decoder) bool {
+	if l := m.ledger; l != nil && l.block.Header().First == d.Block {
 		l.block.Decode(block)
 	} else {
-		block.Reset(m.readFollowed(blockKey(d.block)))
+		block.Reset(m.readFollowed(schema.BlockKey(d.Block)))
 	}
-	return block.SkipTo(d.number)
+	return block.SkipTo(d.Number)
+}
+
+// HOLDS is answered from an index that only the stores keep, outside the machine. Its answer travels as the records of the holds.
+
+// OpenHoldReply is an item of the reply to HOLDS, for the sound record of an open hold at a position with some times.
+func OpenHoldReply(key, record []byte, at Times) Reply {
+	m := evaluators.Get().(*machine)
+	defer evaluators.Put(m)
+	m.setTimes(at)
+	return Array(Bulk(key[1:]), Array(m.pairsOf(key, new(schema.DecisionOf(key, record)))...))
 }

@@ -1,6 +1,11 @@
 package engine
 
-import "holdout/internal/engine/command"
+import (
+	"holdout/internal/engine/command"
+	"holdout/internal/engine/keyset"
+	"holdout/internal/engine/reach"
+	"holdout/internal/engine/schema"
+)
 
 // Missing lists, once each, the stored keys that the commands need and that
 // view has not fetched. Fetch them and ask again until it lists none: the
@@ -12,7 +17,7 @@ import "holdout/internal/engine/command"
 func Missing(cmds []Command, view View) [][]byte {
 	s := shortfall{view: view}
 	s.commands(cmds)
-	return s.missing.keys
+	return s.missing.Keys
 }
 
 // Named is a table that wants what Missing lists when nothing has been fetched.
@@ -28,19 +33,19 @@ func Named(cmds []Command) *Table {
 // of its commands too, so that they can be fetched while it waits.
 func MissingForBatch(b Batch, view View) [][]byte {
 	s := shortfall{view: view}
-	key := streamKey(b.Stream)
+	key := schema.StreamKey(b.Stream)
 	record, fetched := s.need(key)
-	stream := decodeStream(key, record)
-	switch outcome := stream.judge(b); {
+	stream := schema.DecodeStream(key, record)
+	switch outcome := b.outcomeOn(&stream); {
 	case !fetched || outcome == Ran || outcome == Early:
 		s.commands(b.Commands)
 	case outcome == Replayed:
-		s.need(repliesKey(b.Stream, b.Number))
+		s.need(schema.RepliesKey(b.Stream, b.Number))
 	case outcome == Parked:
-		s.need(repliesKey(b.Stream, b.Number))
+		s.need(schema.RepliesKey(b.Stream, b.Number))
 		s.commands(b.Commands)
 	}
-	return s.missing.keys
+	return s.missing.Keys
 }
 
 // Lacks reports whether Missing would list anything for the command. It passes
@@ -53,10 +58,10 @@ func Lacks(c *Command, view View, visit func(key []byte)) bool {
 
 // MayRun reports whether the commands of b may yet run, as far as view tells.
 func MayRun(b Batch, view View) bool {
-	key := streamKey(b.Stream)
+	key := schema.StreamKey(b.Stream)
 	record, fetched := view.Lookup(key)
-	stream := decodeStream(key, record)
-	outcome := stream.judge(b)
+	stream := schema.DecodeStream(key, record)
+	outcome := b.outcomeOn(&stream)
 	return !fetched || (outcome == Ran || outcome == Early || outcome == Parked) && len(b.Commands) > 0
 }
 
@@ -73,57 +78,10 @@ func (b Batch) Indirect() Batch {
 	return b
 }
 
-// follow visits the keys that a command needs because of the record under a key that it names.
-// It leaves out a large block that the command's limit on values cannot pay for, since a refund would be deferred before it read that.
-func follow(code command.Opcode, limit int, key, record []byte, visit func(key []byte)) {
-	if record == nil || key[0] != NamespaceID {
-		return
-	}
-	if from, to := accountsOfHold(record); from != nil && code != command.OpLookup && code != command.OpPostRefund {
-		if visit(from); code == command.OpCapture || code == command.OpAdjust || code == command.OpEval {
-			visit(to)
-		}
-	}
-	shows, refunds := code == command.OpLookup || code == command.OpEval, mayRefund(code)
-	if !shows && !refunds && (code != command.OpPostHold || !IsEndedHold(record)) {
-		return
-	}
-	d := decisionOf(key, record)
-	if d.countsPaid && d.state.ended() {
-		visit(sinceEndKey(d.number))
-	}
-	if d.hold != nil && refunds {
-		visit(d.hold)
-		visit(sinceEndKey(d.holdNumber))
-	}
-	if d.payment() != 0 && (shows || refunds) {
-		visit(siblingKey(NamespaceRefunds, key)) // the record does not tell which of the two it has
-		visit(repaidKey(d.payment()))
-	}
-	if d.block != 0 && (shows && !d.described || refunds && d.payment() != 0 && !d.paysOnePair() && (!d.described || d.leastBlockWork() <= limit)) {
-		visit(blockKey(d.block))
-	}
-}
-
-func mayRefund(code command.Opcode) bool {
-	return code == command.OpPostRefund || code == command.OpEval
-}
-
-// siblingOf is the key, if there is one, that a command reads under the same name as a key that it names.
-func siblingOf(o *command.Operation, key []byte) []byte {
-	switch {
-	case o.WatchesAccounts():
-		return siblingKey(NamespaceAccount, key)
-	case o.Code == command.OpOpen && o.Flags.Has(command.FlagStrict), o.Code == command.OpEval && key[0] == NamespaceAccount:
-		return siblingKey(NamespaceOpening, key)
-	}
-	return nil
-}
-
 // shortfall collects the keys that a view lacks.
 type shortfall struct {
 	view    View
-	missing keySet
+	missing keyset.Set
 
 	preparing *Table // unless it is nil, it stands in for both, and notes every key that is needed
 
@@ -142,7 +100,7 @@ func (s *shortfall) need(key []byte) (record []byte, fetched bool) {
 		return record, true
 	}
 	if s.found = true; !s.unlisted {
-		s.missing.add(key)
+		s.missing.Add(key)
 	} else if s.visit != nil {
 		s.visit(key)
 	}
@@ -177,17 +135,17 @@ func (s *shortfall) command(c *Command) {
 	for i := 0; o.Keys.Left > 0; i++ {
 		key := o.Keys.Bytes()
 		if record, _ := s.need(key); record != nil && o.Code.Follows(i) {
-			follow(o.Code, c.ValueLimit(), key, record, func(named []byte) { s.need(named) })
+			reach.Follow(o.Code, c.ValueLimit(), key, record, func(named []byte) { s.need(named) })
 		}
-		if sibling := siblingOf(&o, key); sibling != nil {
+		if sibling := reach.SiblingOf(&o, key); sibling != nil {
 			s.need(sibling)
 		}
 	}
-	if mayRefund(o.Code) && o.Flags.Has(command.FlagAt) {
+	if reach.MayRefund(o.Code) && o.Flags.Has(command.FlagAt) {
 		whole := c.Unpack()
 		for number := range whole.Cited {
-			record, _ := s.need(citationKey(number, c.ValueLimit()))
-			followCitation(record, func(named []byte) { s.need(named) })
+			record, _ := s.need(reach.CitationKey(number, c.ValueLimit()))
+			reach.FollowCitation(record, func(named []byte) { s.need(named) })
 		}
 	}
 	if o.Code == command.OpExec {
@@ -195,15 +153,4 @@ func (s *shortfall) command(c *Command) {
 			s.command(new(Command{Body: parts.Bytes()}.Limited(c.ValueLimit())))
 		}
 	}
-}
-
-// AccountsOfHold gives the keys of the payer and the payee if a sound record is that of an open hold, and else nil.
-func AccountsOfHold(key, record []byte) [][]byte {
-	if len(record) == 0 || key[0] != NamespaceID {
-		return nil
-	}
-	if from, to := accountsOfHold(record); from != nil {
-		return [][]byte{from, to}
-	}
-	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdout/internal/engine/money"
+	"holdout/internal/engine/schema"
 	"holdout/internal/posting"
 )
 
@@ -23,17 +24,17 @@ func (w *world) beforeTheLedger() *world {
 			continue
 		case e.Key[0] == NamespaceAccount:
 			var a money.Account
-			decodeAccount(e.Key, e.Value, &a)
-			e.Value = appendAccount(nil, &a, 0)
+			schema.DecodeAccount(e.Key, e.Value, &a)
+			e.Value = schema.AppendAccount(nil, &a, 0)
 		case e.Key[0] == NamespaceID:
-			var d decision
-			decodeDecision(e.Key, e.Value, &d)
-			if d.details = (details{}); d.state != stateHeld {
-				d.forgetAt += int64(testRetention / time.Second)
+			var d schema.Decision
+			schema.DecodeDecision(e.Key, e.Value, &d)
+			if d.Details = (schema.Details{}); d.State != schema.StateHeld {
+				d.ForgetAt += int64(testRetention / time.Second)
 			}
-			e.Value, _ = d.append(nil)
+			e.Value, _ = d.Append(nil)
 		}
-		e.Due = DueOf(e.Key, e.Value)
+		e.Due = schema.DueOf(e.Key, e.Value)
 		w.stored[name] = e
 	}
 	w.last.Times = Times{Time: w.last.Time, Skew: w.last.Skew, Uptime: w.last.Uptime}

@@ -5,7 +5,11 @@ import (
 	"fmt"
 
 	"holdout/internal/engine/command"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/engine/money"
+	"holdout/internal/engine/overlay"
+	"holdout/internal/engine/schema"
+	"holdout/internal/engine/writeset"
 	"holdout/internal/posting"
 )
 
@@ -14,94 +18,93 @@ import (
 var (
 	replyIDConflict    = Error("IDCONFLICT the id was used with other arguments")
 	replyMoneyOverflow = Error("ERR a balance would overflow")
-	replyMakesMoney    = Error("NOPERM the role payments may not make money: it can pay out of an UNLIMITED account only as a refund, or from a hold")
 )
 
 // repeat answers a command whose id is already decided, and whose legs name these accounts.
-func (m *machine) repeat(d *decision, arguments fingerprint, accounts command.List) Reply {
+func (m *machine) repeat(d *schema.Decision, arguments schema.Fingerprint, accounts command.List) Reply {
 	switch {
-	case d.state == stateVoided || d.arguments != arguments:
+	case d.State == schema.StateVoided || d.Arguments != arguments:
 		return replyIDConflict
-	case d.state.refused():
-		return d.refusal(accounts)
+	case d.State.Refused():
+		return refusalOf(d, accounts)
 	}
 	return m.success(d, true)
 }
 
 // success is the reply to the command that decided an id, if that was not refused.
-func (m *machine) success(d *decision, replayed bool) (reply Reply) {
+func (m *machine) success(d *schema.Decision, replayed bool) (reply Reply) {
 	m.succeed(d, replayed, &reply)
 	return reply
 }
 
 // succeed is success, and spares each payment the copying of its reply.
-func (m *machine) succeed(d *decision, replayed bool, reply *Reply) {
-	if *reply = (Reply{}); !d.givesReceipt() {
-		reply.Kind, reply.Int = KindInteger, d.result
+func (m *machine) succeed(d *schema.Decision, replayed bool, reply *Reply) {
+	if *reply = (Reply{}); !d.GivesReceipt() {
+		reply.Kind, reply.Int = KindInteger, d.Result
 		return
 	}
-	r := command.Receipt{Cursor: posting.Cursor{Time: d.time, Number: d.number}, Balance: d.result, Amount: d.first, Replayed: replayed}
-	if d.verb == verbAlter {
+	r := command.Receipt{Cursor: posting.Cursor{Time: d.Time, Number: d.Number}, Balance: d.Result, Amount: d.First, Replayed: replayed}
+	if d.Verb == schema.VerbAlter {
 		r.Amount = command.NoAmount
 	}
-	if len(d.laterAlls) > 0 {
-		*reply = r.WithLaterAlls(d.laterAlls)
+	if len(d.LaterAlls) > 0 {
+		*reply = r.WithLaterAlls(d.LaterAlls)
 		return
 	}
 	var space [5 * binary.MaxVarintLen64]byte
-	reply.Kind, reply.Text = command.KindReceipt, m.changes.arena.clone(r.Append(space[:0]))
+	reply.Kind, reply.Text = command.KindReceipt, m.changes.Arena.Clone(r.Append(space[:0]))
 }
 
 // refuse spends an id on a refusal, and gives the reply. An overflow or a lack of rights is no outcome: it leaves the id unspent.
 // The record has its arguments, its verb, its memo and any first leg.
-func (m *machine) refuse(id []byte, d *decision, v money.Verdict, accounts command.List) Reply {
+func (m *machine) refuse(id []byte, d *schema.Decision, v money.Verdict, accounts command.List) Reply {
 	switch v.Refusal {
 	case money.Overflow:
 		return replyMoneyOverflow
 	case money.MakesMoney:
 		return replyMakesMoney
 	}
-	d.state, d.result, d.number = refusedStates[v.Refusal], v.Place, 0
-	m.describe(d, d.memo)
+	d.State, d.Result, d.Number = refusedStates[v.Refusal], v.Place, 0
+	m.describe(d, d.Memo)
 	m.decide(id, d)
 	if isAbsence(v.Refusal) {
-		return m.unlessStillToCome(id, d.refusal(accounts))
+		return m.unlessStillToCome(id, refusalOf(d, accounts))
 	}
-	return m.unlessPaused(id, d.refusal(accounts))
+	return m.unlessPaused(id, refusalOf(d, accounts))
 }
 
 // refusalTexts has the code of each refusal, and its text for a command with legs and for one without.
-var refusalTexts = [stateCount]struct{ code, ofLeg, whole string }{
-	stateNoAccount:  {"NOACCOUNT", "is unknown", "the account is unknown"},
-	stateWrongAsset: {"WRONGASSET", "has another asset than the payer", ""},
-	stateNoHold:     {"NOHOLD", "", "the id is not a hold that was granted between these accounts"},
-	stateSettled:    {"SETTLED", "", "the hold has already ended"},
-	stateNoOriginal: {"NOORIGINAL", "was not paid so by a remembered original", ""},
-	stateBlocked:    {"BLOCKED", "is in a state that forbids this", "the state of the payer or the payee of the hold forbids this"},
-	stateExceeds:    {"EXCEEDS", "would give back more than it was paid", ""},
-	stateNoFunds:    {"NOFUNDS", "lacks the amount", "the payer of the hold lacks the amount"},
-	stateNotEmpty:   {"NOTEMPTY", "", "an account can be closed only with nothing available and nothing held"},
-	stateLimit:      {"LIMIT", "would pass its daily or monthly limit", "the payer of the hold would pass its daily or monthly limit"},
-	stateCeiling:    {"CEILING", "would pass its ceiling", "the payee of the hold would pass its ceiling"},
+var refusalTexts = [schema.StateCount]struct{ code, ofLeg, whole string }{
+	schema.StateNoAccount:  {"NOACCOUNT", "is unknown", "the account is unknown"},
+	schema.StateWrongAsset: {"WRONGASSET", "has another asset than the payer", ""},
+	schema.StateNoHold:     {"NOHOLD", "", "the id is not a hold that was granted between these accounts"},
+	schema.StateSettled:    {"SETTLED", "", "the hold has already ended"},
+	schema.StateNoOriginal: {"NOORIGINAL", "was not paid so by a remembered original", ""},
+	schema.StateBlocked:    {"BLOCKED", "is in a state that forbids this", "the state of the payer or the payee of the hold forbids this"},
+	schema.StateExceeds:    {"EXCEEDS", "would give back more than it was paid", ""},
+	schema.StateNoFunds:    {"NOFUNDS", "lacks the amount", "the payer of the hold lacks the amount"},
+	schema.StateNotEmpty:   {"NOTEMPTY", "", "an account can be closed only with nothing available and nothing held"},
+	schema.StateLimit:      {"LIMIT", "would pass its daily or monthly limit", "the payer of the hold would pass its daily or monthly limit"},
+	schema.StateCeiling:    {"CEILING", "would pass its ceiling", "the payee of the hold would pass its ceiling"},
 }
 
 // blamesLeg reports whether the result of a refusal is the place of an account.
-func (d *decision) blamesLeg() bool {
-	return refusalTexts[d.state].ofLeg != "" && (d.verb.hasLegs() || d.verb == verbUnknown)
+func blamesLeg(d *schema.Decision) bool {
+	return refusalTexts[d.State].ofLeg != "" && (d.Verb.HasLegs() || d.Verb == schema.VerbUnknown)
 }
 
-// refusal names the leg and the account. The record keeps only the account's place among
+// refusalOf names the leg and the account. The record keeps only the account's place among
 // those of the command, counted from zero, since a repeat brings the same names again.
-func (d *decision) refusal(accounts command.List) Reply {
-	text := &refusalTexts[d.state]
-	if !d.blamesLeg() {
+func refusalOf(d *schema.Decision, accounts command.List) Reply {
+	text := &refusalTexts[d.State]
+	if !blamesLeg(d) {
 		return Error(text.code + " " + text.whole)
 	}
 	key := accounts.Bytes()
-	for i := d.result; i > 0 && accounts.Left > 0; i-- {
+	for i := d.Result; i > 0 && accounts.Left > 0; i-- {
 		key = accounts.Bytes()
 	}
-	return Reply{Kind: KindError, Text: fmt.Appendf(nil, "%s leg %d: account %q %s", text.code, d.refusedLeg(), shownName(key), text.ofLeg)}
+	return Reply{Kind: KindError, Text: fmt.Appendf(nil, "%s leg %d: account %q %s", text.code, refusedLeg(d), shownName(key), text.ofLeg)}
 }
 
 // shownName is as much of the name in a key as an error quotes.
@@ -111,4 +114,69 @@ func shownName(key []byte) []byte {
 }
 
 // refusedLeg counts from one.
-func (d *decision) refusedLeg() int64 { return d.result/2 + 1 }
+func refusedLeg(d *schema.Decision) int64 { return d.Result/2 + 1 }
+
+// refusedStates gives the state that records each refusal.
+var refusedStates = [...]schema.State{
+	money.NoAccount: schema.StateNoAccount, money.WrongAsset: schema.StateWrongAsset, money.NoHold: schema.StateNoHold, money.Settled: schema.StateSettled,
+	money.NoOriginal: schema.StateNoOriginal, money.Blocked: schema.StateBlocked, money.Exceeds: schema.StateExceeds, money.NoFunds: schema.StateNoFunds,
+	money.NotEmpty: schema.StateNotEmpty, money.Limit: schema.StateLimit, money.Ceiling: schema.StateCeiling,
+}
+
+var replyEmptyID = Error("ERR the id is empty")
+
+func (m *machine) fingerprint(body []byte) schema.Fingerprint {
+	if p := m.prepared; p != nil && p.body == &body[0] {
+		return p.arguments
+	}
+	return schema.FingerprintOf(m.secret, body)
+}
+
+// recall reads an id into d, which must be zero, and reports whether it is known. It is unknown again once its retention has passed.
+func (m *machine) recall(key []byte, d *schema.Decision) bool {
+	record := m.read(key)
+	if record == nil || schema.IsForgotten(record, m.horizon) {
+		return false
+	}
+	schema.DecodeDecision(key, record, d)
+	return true
+}
+
+// isEmptyID reports whether an id is empty. Some client libraries send a missing value so, and all such
+// payments would pass for repeats of the first. One that an earlier release accepted works until it is forgotten.
+func (m *machine) isEmptyID(id []byte) bool {
+	return len(id) == 1 && !m.recall(id, new(schema.Decision)) // the one byte is its namespace
+}
+
+// describe puts into a new record what LOOKUP shows of the running command, but for its legs.
+func (m *machine) describe(d *schema.Decision, memo []byte) {
+	d.Described, d.Time, d.User, d.Memo = true, m.nextCursor().Time, m.login.User(), memo
+}
+
+// decide records an id that the running command's postings do not name, or that has none.
+func (m *machine) decide(key []byte, d *schema.Decision) { m.putDecision(key, d, false) }
+
+// putDecision starts the retention of an id, unless it is now held. It returns the record, which is valid until the next write.
+func (m *machine) putDecision(key []byte, d *schema.Decision, implied bool) []byte {
+	if d.State != schema.StateHeld {
+		d.ForgetAt = m.forgetAt()
+	}
+	var detailBytes int
+	m.record, detailBytes = d.Append(m.record[:0])
+	if d.State.Refused() { // details are free only as a part of what a posting costs, and a refusal makes none
+		detailBytes = 0
+	}
+	m.store(key, m.record, d.Due(), logentry.Note{Implied: implied, Free: int32(detailBytes)})
+	return m.record
+}
+
+// putPayment is putDecision for a posted TRANSFER or POST that points at its block.
+func (m *machine) putPayment(key []byte, d *schema.Decision) {
+	d.ForgetAt = m.forgetAt()
+	size := schema.ChargedPaymentBytes(d.Result, d.ForgetAt)
+	m.meter.copied += len(key) + size + writeset.TypedFreeBytes
+	p := m.changes.PutTyped(m.hashesOf(key), overlay.KindPayment, len(key), size).Payment()
+	p.Arguments = d.Arguments
+	p.Legs, p.Verb, p.Result, p.ForgetAt, p.First = uint32(d.Legs), uint8(d.Verb), d.Result, d.ForgetAt, d.First
+	p.Number, p.Time, p.PlaceInBlock = d.Number, d.Time, uint32(d.Number-d.Block)
+}

@@ -1,165 +1,108 @@
 package engine
 
 import (
-	"encoding/binary"
 	"fmt"
 
-	"holdout/internal/codec"
+	"holdout/internal/engine/schema"
 )
 
-// A hold may be paid by one CAPTURE and by any number of POSTs, and refunded under the id of any of those or as a whole.
-//
-// Invariant: all those refunds together never pass what the hold has paid from its payer to its payee.
-//
-// While the hold is open, its own record has both sums. That record never changes once the hold has ended, so whatever comes
-// later is counted in a second one, which few holds have. journal/card-holds.md has the other designs.
-
-// paidSums counts money that went from a hold's payer to its payee, and money that came back.
-type paidSums struct {
-	paid, refunded int64
-	byDraws        bool // some refund had DRAWS, and so counts for no single payment
-}
-
-func (s *paidSums) read(r *codec.Reader) {
-	s.paid, s.refunded, s.byDraws = int64(r.Uint()), int64(r.Uint()), r.Bool()
-}
-
-func (s paidSums) append(b []byte) []byte {
-	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, uint64(s.paid)), uint64(s.refunded)), s.byDraws)
-}
-
-func (s paidSums) sound() bool { return s.paid >= 0 && s.refunded >= 0 }
-
-// sinceEnd is that second record. It is kept as long as the hold and its last late payment. Its key is made of the
-// hold's number, since the hold's id may be forgotten and used again while a late payment is still remembered.
-//
-// After a refund with DRAWS it is kept as long as the postings of all the hold's payments, since it tells a refund with AT
-// that those are no originals any more. For that it is written even while the hold is open, without sums.
-type sinceEnd struct {
-	paidSums
-	forgetAt int64
-	checkAt  Time // as in refunds
-}
-
-const sinceEndKeyBytes = 1 + 8
-
-func sinceEndKey(holdNumber uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, sinceEndKeyBytes), NamespaceEnded), holdNumber)
-}
-
-// EndedHoldOf gives the number of the hold's first posting if a key is that of such a record.
-func EndedHoldOf(key []byte) (number uint64, ok bool) {
-	if len(key) != sinceEndKeyBytes || key[0] != NamespaceEnded {
-		return 0, false
-	}
-	return binary.BigEndian.Uint64(key[1:]), true
-}
-
-func decodeSinceEnd(key, record []byte) (s sinceEnd) {
-	if record != nil {
-		r := codec.NewReader(record)
-		s.read(r)
-		s.forgetAt, s.checkAt = r.Int(), Time(r.Int())
-		mustBeWhole(r, key, record)
-	}
-	return s
-}
+// All refunds of a hold share one bound. The two records that keep it are described in schema/paid.go.
 
 // putSinceEnd is for a command that pays or refunds the hold with a number.
-func (m *machine) putSinceEnd(number uint64, s sinceEnd) {
-	if s.byDraws {
-		s.forgetAt = unsealed
+func (m *machine) putSinceEnd(number uint64, s schema.SinceEnd) {
+	if s.ByDraws {
+		s.ForgetAt = unsealed
 	}
-	key := sinceEndKey(number)
+	key := schema.SinceEndKey(number)
 	m.refuseIfDisputed(key)
 	m.keepSinceEnd(key, s)
 }
 
 // markDraws is for a command that pays or refunds a hold which is still open, or that captures it.
-func (m *machine) markDraws(hold *decision) {
-	if hold.whileOpen.byDraws {
-		m.putSinceEnd(hold.number, sinceEnd{paidSums: paidSums{byDraws: true}})
+func (m *machine) markDraws(hold *schema.Decision) {
+	if hold.WhileOpen.ByDraws {
+		m.putSinceEnd(hold.Number, schema.SinceEnd{PaidSums: schema.PaidSums{ByDraws: true}})
 	}
 }
 
 func (m *machine) wroteInEntry(key []byte) bool {
-	return m.ledger != nil && m.changes.overlay.Find(m.hashesOf(key)) > m.changes.start
+	return m.ledger != nil && m.changes.Overlay.Find(m.hashesOf(key)) > m.changes.Start
 }
 
-func (m *machine) keepSinceEnd(key []byte, s sinceEnd) {
-	s.checkAt = m.whenPassed(s.forgetAt, s.byDraws)
-	m.write(key, codec.AppendInt(codec.AppendInt(s.append(nil), s.forgetAt), s.checkAt), nil, s.checkAt)
+func (m *machine) keepSinceEnd(key []byte, s schema.SinceEnd) {
+	s.CheckAt = m.whenPassed(s.ForgetAt, s.ByDraws)
+	m.write(key, s.Record(), nil, s.CheckAt)
 }
 
 // sinceEndOf reads the record of a hold that has ended.
-func (m *machine) sinceEndOf(holdID []byte, number uint64) sinceEnd {
-	key := sinceEndKey(number)
+func (m *machine) sinceEndOf(holdID []byte, number uint64) schema.SinceEnd {
+	key := schema.SinceEndKey(number)
 	if m.wroteInEntry(holdID) {
 		record, _ := m.view(key) // the running batch may have ended the hold, and then nobody has fetched this
-		return decodeSinceEnd(key, record)
+		return schema.DecodeSinceEnd(key, record)
 	}
-	return decodeSinceEnd(key, m.readFollowed(key))
+	return schema.DecodeSinceEnd(key, m.readFollowed(key))
 }
 
 // holdBook is both records of a hold that countsPaid.
 type holdBook struct {
 	id        []byte
-	hold      decision
-	later     sinceEnd
+	hold      schema.Decision
+	later     schema.SinceEnd
 	refunding int64 // by the running command
 }
 
-func (m *machine) bookOf(id []byte, hold *decision) holdBook {
+func (m *machine) bookOf(id []byte, hold *schema.Decision) holdBook {
 	b := holdBook{id: id, hold: *hold}
-	if hold.state.ended() {
-		b.later = m.sinceEndOf(id, hold.number)
+	if hold.State.Ended() {
+		b.later = m.sinceEndOf(id, hold.Number)
 	}
 	return b
 }
 
 // paid stops at the largest amount, so it may err only towards less that is refundable.
 func (b *holdBook) paid() int64 {
-	return addUpToMax(addUpToMax(b.hold.whileOpen.paid, b.hold.captured), b.later.paid)
+	return schema.AddUpToMax(schema.AddUpToMax(b.hold.WhileOpen.Paid, b.hold.Captured), b.later.Paid)
 }
 
 func (b *holdBook) refundable() int64 {
-	return b.paid() - b.hold.whileOpen.refunded - b.later.refunded - b.refunding
+	return b.paid() - b.hold.WhileOpen.Refunded - b.later.Refunded - b.refunding
 }
 
 // linkToGrant lets the postings of the command that has begun tell by which hold it pays, even once the hold's id is used again.
-func (m *machine) linkToGrant(hold *decision) {
-	if p := &m.ledger.posting; hold.countsPaid && hold.number < p.Cursor.Number { // or else a record is wrong, and the block must still decode
-		p.Origin = hold.number
+func (m *machine) linkToGrant(hold *schema.Decision) {
+	if p := &m.ledger.posting; hold.CountsPaid && hold.Number < p.Cursor.Number { // or else a record is wrong, and the block must still decode
+		p.Origin = hold.Number
 	}
 }
 
 // countPaid counts a POST that names a hold. If that is open, the caller must write its record.
-func (m *machine) countPaid(id []byte, hold *decision, amount int64) {
-	if hold.state == stateHeld {
-		hold.whileOpen.paid = addUpToMax(hold.whileOpen.paid, amount)
+func (m *machine) countPaid(id []byte, hold *schema.Decision, amount int64) {
+	if hold.State == schema.StateHeld {
+		hold.WhileOpen.Paid = schema.AddUpToMax(hold.WhileOpen.Paid, amount)
 		m.markDraws(hold)
 		return
 	}
-	s := m.sinceEndOf(id, hold.number)
-	s.paid, s.byDraws, s.forgetAt = addUpToMax(s.paid, amount), s.byDraws || hold.whileOpen.byDraws, m.forgetAt()
-	m.putSinceEnd(hold.number, s)
+	s := m.sinceEndOf(id, hold.Number)
+	s.Paid, s.ByDraws, s.ForgetAt = schema.AddUpToMax(s.Paid, amount), s.ByDraws || hold.WhileOpen.ByDraws, m.forgetAt()
+	m.putSinceEnd(hold.Number, s)
 }
 
 // bindToHold finds the hold, if there is one, that bounds a refund on its original's first pair. It reports false if
 // that hold is forgotten and had a refund with DRAWS. Nothing then tells how much of the original has come back.
-func (m *machine) bindToHold(r *refund, original *decision) bool {
-	if original.countsPaid {
+func (m *machine) bindToHold(r *refund, original *schema.Decision) bool {
+	if original.CountsPaid {
 		r.ofHold = new(m.bookOf(r.id, original))
 	}
-	if original.hold == nil {
+	if original.Hold == nil {
 		return true
 	}
-	var hold decision
-	if m.recall(original.hold, &hold) && hold.countsPaid && hold.number == original.holdNumber {
-		r.ofHold = new(m.bookOf(original.hold, &hold))
+	var hold schema.Decision
+	if m.recall(original.Hold, &hold) && hold.CountsPaid && hold.Number == original.HoldNumber {
+		r.ofHold = new(m.bookOf(original.Hold, &hold))
 		return true
 	}
-	return !m.sinceEndOf(original.hold, original.holdNumber).byDraws
+	return !m.sinceEndOf(original.Hold, original.HoldNumber).ByDraws
 }
 
 // takeFromHold reports whether a leg of a refund stays within what is refundable, and then counts it.
@@ -180,16 +123,16 @@ func (m *machine) takeFromHold(r *refund, amount int64) bool {
 
 // countRefunded records what takeFromHold has counted.
 func (m *machine) countRefunded(b *holdBook, byDraws bool) {
-	sums := &b.later.paidSums
-	if b.hold.state == stateHeld {
-		sums = &b.hold.whileOpen
+	sums := &b.later.PaidSums
+	if b.hold.State == schema.StateHeld {
+		sums = &b.hold.WhileOpen
 	}
-	sums.refunded, sums.byDraws = sums.refunded+b.refunding, sums.byDraws || byDraws
-	if b.hold.state == stateHeld {
+	sums.Refunded, sums.ByDraws = sums.Refunded+b.refunding, sums.ByDraws || byDraws
+	if b.hold.State == schema.StateHeld {
 		m.decide(b.id, &b.hold)
 		m.markDraws(&b.hold)
 		return
 	}
-	b.later.forgetAt, b.later.byDraws = max(b.later.forgetAt, b.hold.forgetAt), b.later.byDraws || b.hold.whileOpen.byDraws
-	m.putSinceEnd(b.hold.number, b.later)
+	b.later.ForgetAt, b.later.ByDraws = max(b.later.ForgetAt, b.hold.ForgetAt), b.later.ByDraws || b.hold.WhileOpen.ByDraws
+	m.putSinceEnd(b.hold.Number, b.later)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"holdout/internal/engine/command"
+	"holdout/internal/engine/schema"
 )
 
 // parkingStream offers the batches of one stream to an executor that parks.
@@ -77,7 +78,7 @@ func TestAStopOutlastsTheParkedCommandsOfItsChain(t *testing.T) {
 	s.part(second, nil, Ran, KindDeferred)
 
 	s.part(s.batch(5, 4, "b: INCR n"), nil, Ran, KindInteger)
-	if record := decodeStream(nil, s.stored[string(streamKey(s.id))].Value); len(record.stops)+len(record.unfinished) > 0 {
+	if record := schema.DecodeStream(nil, s.stored[string(schema.StreamKey(s.id))].Value); len(record.Stops)+len(record.Unfinished) > 0 {
 		t.Errorf("the stream's record is still %+v", record)
 	}
 }
@@ -106,13 +107,13 @@ func TestNothingRunsWholeBesideParkedCommands(t *testing.T) {
 }
 
 func TestAStreamsUnfinishedBatchesMustBeAmongItsUnconfirmed(t *testing.T) {
-	w, key := newWorld(t), streamKey(1)
+	w, key := newWorld(t), schema.StreamKey(1)
 	for _, c := range []struct {
 		unfinished []uint64
 		sound      bool
 	}{{[]uint64{4, 5, 300}, true}, {[]uint64{3}, false}, {[]uint64{301}, false}, {[]uint64{5, 5}, false}, {[]uint64{6, 5}, false}} {
-		w.x.putStream(key, stream{confirmed: 3, last: 300, unfinished: c.unfinished})
-		if record := w.x.read(key); Sound(key, record) != c.sound || !slices.Equal(decodeStream(key, record).unfinished, c.unfinished) {
+		w.x.putStream(key, schema.Stream{Confirmed: 3, Last: 300, Unfinished: c.unfinished})
+		if record := w.x.read(key); schema.Sound(key, record) != c.sound || !slices.Equal(schema.DecodeStream(key, record).Unfinished, c.unfinished) {
 			t.Errorf("with %v unfinished, the record is %x, and sound: %v", c.unfinished, record, !c.sound)
 		}
 	}

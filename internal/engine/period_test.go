@@ -13,7 +13,7 @@ func TestNoPostingIsMadeInAPeriodThatAnIdleClusterHasLeftBehind(t *testing.T) {
 			w := newBank(t, format.Oldest)
 			w.wait(time.Hour)
 			idle := w.commit()
-			ended := uint64(idle.Time.millis() - time.Minute.Milliseconds())
+			ended := uint64(idle.Time.Millis() - time.Minute.Milliseconds())
 			if idle.ClosedUntil() != ended {
 				t.Fatalf("an idle cluster is closed until %d, want %d", idle.ClosedUntil(), ended)
 			}
@@ -37,8 +37,8 @@ func TestClocksThatAreBrieflyAheadDoNotFreezeTheTimeOfPostings(t *testing.T) {
 	w.wait(30 * time.Second)
 	w.x.SetSkew(0)
 	w.expect("TRANSFER next a b 1", "99")
-	if e := w.commit(); int64(e.PostingTime) != e.Time.millis() {
-		t.Errorf("the posting has the time %d at %d", e.PostingTime, e.Time.millis())
+	if e := w.commit(); int64(e.PostingTime) != e.Time.Millis() {
+		t.Errorf("the posting has the time %d at %d", e.PostingTime, e.Time.Millis())
 	}
 }
 
@@ -46,7 +46,7 @@ func TestPeriodsCloseAfterAnOutageAndAfterClocksAreSetForward(t *testing.T) {
 	w := newBank(t, format.Oldest)
 	expectClosed := func(when string) {
 		e := w.commit()
-		if lag := e.Time.OfDay(e.Skew).millis() - int64(e.ClosedUntil()); lag != time.Minute.Milliseconds() {
+		if lag := e.Time.OfDay(e.Skew).Millis() - int64(e.ClosedUntil()); lag != time.Minute.Milliseconds() {
 			t.Errorf("%s, periods are closed until %d ms ago", when, lag)
 		}
 	}

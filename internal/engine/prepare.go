@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/overlay"
+	"holdout/internal/engine/schema"
 	"holdout/internal/keyhash"
 	"holdout/internal/posting/stored"
 )
@@ -19,12 +20,12 @@ import (
 
 // preparedCommand is what has been worked out for one command.
 type preparedCommand struct {
-	body             *byte       // tells the command from a refusal that has taken its place
-	arguments        fingerprint // if it has an id
-	firstKey, endKey uint32      // its part of Table.needed
-	follows          bool        // the records of its ids may name further keys
-	followed         bool        // its part has those too, by the records that the table has
-	written          uint16      // 1 + its place in Table.written, or 0
+	body             *byte              // tells the command from a refusal that has taken its place
+	arguments        schema.Fingerprint // if it has an id
+	firstKey, endKey uint32             // its part of Table.needed
+	follows          bool               // the records of its ids may name further keys
+	followed         bool               // its part has those too, by the records that the table has
+	written          uint16             // 1 + its place in Table.written, or 0
 	plainPayment
 }
 
@@ -32,14 +33,14 @@ type preparedCommand struct {
 // It is for an Executor with the same secret: see Executor.Show.
 func (b Batch) Prepare(secret keyhash.Secret) *Table {
 	t := tableFor(b.Commands)
-	t.secret, t.prepared, t.keyed = secret, true, make([]uint64, 0, cap(t.keys))
-	t.Want(streamKey(b.Stream))
+	t.secret, t.prepared, t.keyed = secret, true, make([]uint64, 0, cap(t.wanted.Keys))
+	t.Want(schema.StreamKey(b.Stream))
 	t.commands = make([]preparedCommand, len(b.Commands))
 	for i := range b.Commands {
 		c, p := &b.Commands[i], &t.commands[i]
 		c.Index, p.body, p.follows = uint32(i), &c.Body[0], c.MayFollow()
 		if command.Opcode(c.Body[0]).Ids() > 0 {
-			p.arguments = fingerprintOf(secret, c.Body)
+			p.arguments = schema.FingerprintOf(secret, c.Body)
 		}
 		if code := command.Opcode(c.Body[0]); code == command.OpTransfer || code == command.OpPost {
 			p.plainPayment.prepare(c)
@@ -79,7 +80,7 @@ func (t *Table) Follow(cmds []Command) {
 		if p := t.preparedFor(&cmds[i]); p != nil && p.follows {
 			p.followed = true
 			for _, number := range t.needed[p.firstKey:p.endKey] {
-				p.followed = p.followed && (t.fetched[number] || t.keys[number][0] != NamespaceID && t.keys[number][0] != stored.CitationNamespace)
+				p.followed = p.followed && (t.fetched[number] || t.wanted.Keys[number][0] != NamespaceID && t.wanted.Keys[number][0] != stored.CitationNamespace)
 			}
 			t.listNeeded(&cmds[i], p)
 		}
@@ -119,8 +120,8 @@ func (x *Executor) isReady(c *Command) bool {
 // hasOtherRecordOfID reports whether a key of the table is an id whose record in the overlay may differ from that in the table.
 // The overlay often has the very same record of a hold, because it keeps all that the slowest store lacks.
 func (x *Executor) hasOtherRecordOfID(number uint32) bool {
-	t, o := x.table, &x.changes.overlay
-	if t.keys[number][0] != NamespaceID {
+	t, o := x.table, &x.changes.Overlay
+	if t.wanted.Keys[number][0] != NamespaceID {
 		return false
 	}
 	at := o.Find(t.hashesOf(number))
@@ -162,11 +163,11 @@ func (x *Executor) prefetch(cmds []Command) {
 		}
 	}
 	for _, number := range numbers {
-		if hashes = append(hashes, uint32(t.hashes[number])); len(t.values[number]) > 0 {
+		if hashes = append(hashes, uint32(t.wanted.Hashes[number])); len(t.values[number]) > 0 {
 			sum += t.values[number][0]
 		}
 	}
-	x.changes.overlay.Prefetch(hashes)
+	x.changes.Overlay.Prefetch(hashes)
 	runtime.KeepAlive(sum)
 }
 
@@ -174,7 +175,7 @@ func (x *Executor) prefetch(cmds []Command) {
 func (t *Table) prefetchLists() {
 	if !t.isPrefetched {
 		t.isPrefetched = true
-		runtime.KeepAlive(touch(t.commands) + touch(t.needed) + touch(t.written) + touch(t.keys) + touch(t.hashes) + touch(t.keyed) + touch(t.values) + touch(t.fetched))
+		runtime.KeepAlive(touch(t.commands) + touch(t.needed) + touch(t.written) + touch(t.wanted.Keys) + touch(t.wanted.Hashes) + touch(t.keyed) + touch(t.values) + touch(t.fetched))
 	}
 }
 

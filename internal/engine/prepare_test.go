@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/engine/logentry"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
 )
@@ -142,7 +143,7 @@ func TestAPreparationChangesNoReplyAndNoEntry(t *testing.T) {
 				if got, want := leader.seal(entry, g.dice.IntN(8)), entry.Append(nil); !bytes.Equal(got, want) {
 					t.Fatalf("seed %d, step %d: the entry is\n%x\nand not\n%x", seed, step, got, want)
 				}
-				sum.Write(AppendEffects(entry.Append(nil), entry.Effects))
+				sum.Write(logentry.AppendEffects(entry.Append(nil), entry.Effects))
 				current.apply(entry)
 			}
 		}

@@ -3,6 +3,7 @@ package engine
 import (
 	"time"
 
+	"holdout/internal/engine/logclock"
 	"holdout/internal/format"
 	"holdout/internal/posting/stored"
 )
@@ -25,23 +26,6 @@ const longestRetention = 100 * 365 * 24 * time.Hour
 // commands must end within it, and in less than 2 s they could get nothing done.
 func Retention(setting time.Duration) time.Duration {
 	return min(max(setting, 2*time.Second), longestRetention)
-}
-
-// Horizon is the Uptime up to which settled ids are forgotten.
-func (t Times) Horizon() Uptime { return t.Uptime - Uptime(t.IDWindow) }
-
-// PostingHorizon is the Uptime up to which postings have lapsed.
-func (t Times) PostingHorizon() Uptime { return t.Horizon() - Uptime(t.PostingLag) }
-
-// PostingsKeptFor is the retention of postings that is in force.
-func (t Times) PostingsKeptFor() time.Duration { return max(t.PostingRetention, t.IDRetention) }
-
-// IDsKeptFor is an age below which no id has been forgotten. After a raise it is less than the retention, until that has passed.
-func (t Times) IDsKeptFor() time.Duration {
-	if t.Horizon() == 0 {
-		return t.IDRetention
-	}
-	return t.IDWindow
 }
 
 // RaiseRetention makes the retention at least that of a setting.
@@ -77,12 +61,10 @@ func (x *Executor) AddUptime(d time.Duration) {
 }
 
 // forgetAt is the horizon, in whole seconds, at which an id that settles now is forgotten.
-func (m *machine) forgetAt() int64 {
-	return int64(time.Duration(m.uptime)/time.Second) + 1
-}
+func (m *machine) forgetAt() int64 { return m.uptime.NextSecond() }
 
 // A record of sums must last as long as anything by which a refund can come to it: ids, or postings.
-// When postings lapse is not known until their entry is sealed. Meanwhile such a record has the forgetAt unsealed, which a sweep replaces.
+// When postings lapse is not known until their entry is sealed. Meanwhile such a record has the ForgetAt unsealed, which a sweep replaces.
 const unsealed = 0
 
 // sealedLapse is a horizon, in whole seconds, by which the postings of all sealed entries have lapsed.
@@ -97,12 +79,12 @@ func (m *machine) horizonOf(postings bool) Uptime {
 	return m.horizon
 }
 
-// hasPassed reports whether the horizon of ids, or that of postings, has reached a record's forgetAt.
+// hasPassed reports whether the horizon of ids, or that of postings, has reached a record's ForgetAt.
 func (m *machine) hasPassed(forgetAt int64, postings bool) bool {
-	return forgetAt != unsealed && seconds(forgetAt) <= m.horizonOf(postings)
+	return forgetAt != unsealed && logclock.Seconds(forgetAt) <= m.horizonOf(postings)
 }
 
 // whenPassed is the time at which it will have, unless an outage or a longer retention delays that.
 func (m *machine) whenPassed(forgetAt int64, postings bool) Time {
-	return m.now.add(max(time.Duration(seconds(forgetAt)-m.horizonOf(postings)), 0) + time.Second)
+	return m.now.Add(max(time.Duration(logclock.Seconds(forgetAt)-m.horizonOf(postings)), 0) + time.Second)
 }

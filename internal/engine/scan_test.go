@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holdout/internal/engine/glob"
+	"holdout/internal/engine/paging"
 )
 
 func TestScanShowsOnlyLiveClientKeys(t *testing.T) {
@@ -33,7 +34,7 @@ func TestScanShowsOnlyLiveClientKeys(t *testing.T) {
 		"SCAN 0 MATCH":               "ERR syntax error",
 		"SCAN 18446744073709551615 ": `["7", ["apple", "avocado", "berry"]]`,
 	} {
-		scan, err := ParseScan(words(line))
+		scan, err := paging.ParseScan(words(line))
 		got := show(scan.Reply(7, keys, records, w.last.Time))
 		if err != nil {
 			got = err.Error()
@@ -57,7 +58,7 @@ func TestAHugePatternIsReadOnceAScan(t *testing.T) {
 		strings.Repeat("?", MaxNameBytes-1) + "z":         MaxWeight,
 		strings.Repeat("?", MaxValueBytes):                0,
 	} {
-		scan, err := ParseScan([][]byte{[]byte("SCAN"), []byte("0"), []byte("MATCH"), []byte(pattern)})
+		scan, err := paging.ParseScan([][]byte{[]byte("SCAN"), []byte("0"), []byte("MATCH"), []byte(pattern)})
 		if got := len(scan.Reply(0, keys, records, w.last.Time).Items[1].Items); err != nil || got != want {
 			t.Errorf("%.8s...: %d names and %v, want %d", pattern, got, err, want)
 		}

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/engine/logentry"
+	"holdout/internal/engine/paging"
+	"holdout/internal/engine/schema"
 	"holdout/internal/posting"
 )
 
@@ -22,18 +25,18 @@ func FuzzSoundRecord(f *testing.F) {
 			f.Add(e.Key, e.Value)
 		}
 	}
-	f.Add(LayoutKey(), make([]byte, layoutVersionBytes))
+	f.Add(schema.LayoutKey(), make([]byte, schema.LayoutVersionBytes))
 	for _, e := range unsoundRecords() {
 		f.Add(e.Key, e.Value)
 	}
 	f.Fuzz(func(t *testing.T, key, record []byte) {
-		if record == nil || !Sound(key, record) {
+		if record == nil || !schema.Sound(key, record) {
 			return
 		}
-		if Lasting(key, record, Times{Time: testEpoch}) {
-			new(Tally).Count(key, record)
+		if schema.Lasting(key, record, Times{Time: testEpoch}) {
+			new(schema.Tally).Count(key, record)
 		}
-		Scan{}.Reply(0, [][]byte{key}, [][]byte{record}, testEpoch)
+		paging.Scan{}.Reply(0, [][]byte{key}, [][]byte{record}, testEpoch)
 		for _, use := range usesOf(t, key) {
 			w := newLedgerWorld(t)
 			if !w.plant(key, record) {
@@ -74,16 +77,16 @@ func usesOf(t *testing.T, key []byte) []func(*world) {
 		script("OPEN a 50", "OPEN b 50", "POST r REFUND * LEGS b a 1", "ADJUST x * 3", "POST p HOLD * LEGS a b 1", "LOOKUP *"),
 		script("RELEASE *", "LOOKUP *"),
 		func(w *world) {
-			w.fetched[string(LayoutKey())] = w.stored[string(LayoutKey())].Value
+			w.fetched[string(schema.LayoutKey())] = w.stored[string(schema.LayoutKey())].Value
 			w.x.SwapLayout(1, []byte("{}"))
 		},
 		func(w *world) {
 			if key[0] != NamespaceStream {
 				return
 			}
-			last := decodeStream(key, w.stored[string(key)].Value).last
+			last := schema.DecodeStream(key, w.stored[string(key)].Value).Last
 			for _, number := range []uint64{last, last + 1} {
-				b := Batch{Stream: streamOf(key), Number: number, Confirmed: last, Commands: []Command{mustParse(t, "GET k")}}
+				b := Batch{Stream: schema.StreamOf(key), Number: number, Confirmed: last, Commands: []Command{mustParse(t, "GET k")}}
 				w.fetch(func() [][]byte { return MissingForBatch(b, w.x) })
 				w.x.RunBatch(b)
 			}
@@ -96,17 +99,17 @@ func usesOf(t *testing.T, key []byte) []func(*world) {
 func (w *world) plant(key, record []byte) bool {
 	switch key[0] {
 	case NamespaceID:
-		if d := decisionOf(key, record); d.state == stateHeld {
-			w.x.putBalances(d.to, 0, 0)
-			w.x.putBalances(d.from, 0, max(d.amount, 0))
+		if d := schema.DecisionOf(key, record); d.State == schema.StateHeld {
+			w.x.putBalances(d.To, 0, 0)
+			w.x.putBalances(d.From, 0, max(d.Amount, 0))
 		}
 	case NamespaceStream:
-		s := decodeStream(key, record)
-		if s.last > s.confirmed && s.last-s.confirmed > 100 {
+		s := schema.DecodeStream(key, record)
+		if s.Last > s.Confirmed && s.Last-s.Confirmed > 100 {
 			return false
 		}
-		for number := s.last; number > s.confirmed; number-- {
-			w.x.recordReplies(repliesKey(streamOf(key), number), nil)
+		for number := s.Last; number > s.Confirmed; number-- {
+			w.x.recordReplies(schema.RepliesKey(schema.StreamOf(key), number), nil)
 		}
 	}
 	w.commit()
@@ -115,20 +118,20 @@ func (w *world) plant(key, record []byte) bool {
 }
 
 func (m *machine) putBalances(key []byte, available, held int64) {
-	m.store(key, AccountRecord(posting.Balances{Available: available, Held: held}, posting.Terms{}, 0), 0, note{})
+	m.store(key, schema.AccountRecord(posting.Balances{Available: available, Held: held}, posting.Terms{}, 0), 0, logentry.Note{})
 }
 
 // unsoundRecords all decode, and no command writes any of them.
 func unsoundRecords() map[string]Effect {
 	a, b := []byte{NamespaceAccount, 'a'}, []byte{NamespaceAccount, 'b'}
 	hold := func(from, to []byte, amount int64) Effect {
-		record, _ := (&decision{state: stateHeld, amount: amount, from: from, to: to}).append(nil)
+		record, _ := (&schema.Decision{State: schema.StateHeld, Amount: amount, From: from, To: to}).Append(nil)
 		return Effect{Key: []byte{NamespaceID, 'h'}, Value: record}
 	}
 	written := func(write func(*machine)) Effect {
 		m := machine{now: testEpoch - Time(time.Hour)}
 		write(&m)
-		effects, _ := m.changes.effects(true, nil)
+		effects, _ := m.changes.Effects(true, nil)
 		return effects[0]
 	}
 	return map[string]Effect{
@@ -140,17 +143,19 @@ func unsoundRecords() map[string]Effect {
 		"a hold of less than nothing":       hold(a, b, -5),
 		"an account that holds less than 0": written(func(m *machine) { m.putBalances(a, 9, -1) }),
 		"an account whose sum overflows":    written(func(m *machine) { m.putBalances(a, math.MaxInt64, 1) }),
-		"a stream without an id":            written(func(m *machine) { m.putStream([]byte{NamespaceStream}, stream{}) }),
-		"a stream confirmed beyond its end": written(func(m *machine) { m.putStream(streamKey(1), stream{last: 1<<57 - 1, confirmed: math.MaxUint64}) }),
+		"a stream without an id":            written(func(m *machine) { m.putStream([]byte{NamespaceStream}, schema.Stream{}) }),
+		"a stream confirmed beyond its end": written(func(m *machine) {
+			m.putStream(schema.StreamKey(1), schema.Stream{Last: 1<<57 - 1, Confirmed: math.MaxUint64})
+		}),
 		"a stream whose numbers wrap": written(func(m *machine) {
-			m.putStream(streamKey(1), stream{last: math.MaxUint64, confirmed: math.MaxUint64 - 1})
+			m.putStream(schema.StreamKey(1), schema.Stream{Last: math.MaxUint64, Confirmed: math.MaxUint64 - 1})
 		}),
 	}
 }
 
 func TestRecordsThatNoCommandWritesAreNotSound(t *testing.T) {
 	for name, e := range unsoundRecords() {
-		if Sound(e.Key, e.Value) {
+		if schema.Sound(e.Key, e.Value) {
 			t.Errorf("%s is sound", name)
 		}
 	}

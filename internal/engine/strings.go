@@ -20,11 +20,11 @@ var (
 func (m *machine) overwrite(o command.Operation) Reply {
 	key, part := o.Keys.Bytes(), o.Values.Bytes()
 	old := m.item(key)
-	offset := old.length
+	offset := old.Length
 	if o.Code == command.OpSetRange {
 		offset = int(o.Numbers.Number())
 	}
-	length := max(old.length, offset+len(part))
+	length := max(old.Length, offset+len(part))
 	if length > MaxValueBytes {
 		return command.ReplyLongString
 	}
@@ -32,7 +32,7 @@ func (m *machine) overwrite(o command.Operation) Reply {
 		changed := make([]byte, length)
 		copy(changed, value)
 		copy(changed[offset:], part)
-		m.putValue(key, changed, old.deadline)
+		m.putValue(key, changed, old.Deadline)
 	}
 	return Integer(int64(length))
 }
@@ -66,11 +66,11 @@ const (
 
 func (m *machine) incrByFloat(key, increment []byte) Reply {
 	old := m.item(key)
-	if old.length > maxFloatBytes {
+	if old.Length > maxFloatBytes {
 		return replyNotFloat
 	}
 	value, _ := m.meter.valueOf(old)
-	if !old.live {
+	if !old.Live {
 		value = []byte("0")
 	}
 	sum, by := parseFloat(value), parseFloat(increment)
@@ -87,7 +87,7 @@ func (m *machine) incrByFloat(key, increment []byte) Reply {
 	if string(text) == "-0" {
 		text = text[1:]
 	}
-	m.putValue(key, text, old.deadline)
+	m.putValue(key, text, old.Deadline)
 	return Bulk(text)
 }
 

@@ -1,71 +1,18 @@
 package engine
 
 import (
-	"bytes"
-	"hash/maphash"
-	"math/bits"
-	"slices"
-
 	"holdout/internal/engine/command"
+	"holdout/internal/engine/keyset"
 	"holdout/internal/engine/overlay"
 	"holdout/internal/keyhash"
 )
-
-var hashSeed = maphash.MakeSeed()
-
-// Hash is what tables in memory file a key under. It differs from process to
-// process, so that no client can choose keys that collide.
-func Hash(key []byte) uint64 { return maphash.Bytes(hashSeed, key) }
-
-// keySet numbers keys in the order that they come. It refers to them, so they
-// must not change, where a map would copy each. The zero value is empty.
-type keySet struct {
-	keys   [][]byte
-	hashes []uint64
-	slots  []uint32 // by hash: 1 + the number of a key, or 0; a power of two long, at most half full
-}
-
-// add gives a key's number, which is the next one if the key is new.
-func (s *keySet) add(key []byte) uint32 {
-	if len(s.keys) >= len(s.slots)/2 {
-		s.reserve(len(s.keys) + 8)
-	}
-	hash := Hash(key)
-	slot := s.slot(key, hash)
-	if *slot == 0 {
-		s.keys, s.hashes = append(s.keys, key), append(s.hashes, hash)
-		*slot = uint32(len(s.keys))
-	}
-	return *slot - 1
-}
-
-func (s *keySet) has(key []byte) bool { return len(s.keys) > 0 && *s.slot(key, Hash(key)) != 0 }
-
-// slot is where key is, or else where it would go.
-func (s *keySet) slot(key []byte, hash uint64) *uint32 {
-	mask := uint64(len(s.slots) - 1)
-	for i := hash; ; i++ {
-		if slot := &s.slots[i&mask]; *slot == 0 || s.hashes[*slot-1] == hash && bytes.Equal(s.keys[*slot-1], key) {
-			return slot
-		}
-	}
-}
-
-// reserve makes room for so many more keys.
-func (s *keySet) reserve(more int) {
-	s.keys, s.hashes = slices.Grow(s.keys, more), slices.Grow(s.hashes, more)
-	s.slots = make([]uint32, 2<<bits.Len(uint(len(s.keys)+more)))
-	for number, key := range s.keys {
-		*s.slot(key, s.hashes[number]) = uint32(number + 1)
-	}
-}
 
 // Table is a View for a request's path: the keys that are wanted, each with a number
 // of its own, and the records that have come for them. A key is hashed once, by
 // whichever goroutine lists it, and dealt with by its number from then on.
 // The zero value is empty.
 type Table struct {
-	keySet
+	wanted  keyset.Set
 	values  [][]byte
 	fetched []bool
 	limits  []uint32 // by number, as far as any is above zero
@@ -91,13 +38,13 @@ func tableFor(cmds []Command) *Table {
 		}
 	}
 	t := &Table{values: make([][]byte, 0, room), fetched: make([]bool, 0, room), needed: make([]uint32, 0, room+room/4)}
-	t.reserve(room)
+	t.wanted.Reserve(room)
 	return t
 }
 
 // Want gives the number of a key, which it lists if need be.
 func (t *Table) Want(key []byte) uint32 {
-	number := t.add(key)
+	number := t.wanted.Add(key)
 	if int(number) == len(t.values) {
 		t.values, t.fetched = append(t.values, nil), append(t.fetched, false)
 		if t.lacking++; t.prepared {
@@ -108,7 +55,7 @@ func (t *Table) Want(key []byte) uint32 {
 }
 
 // Keys lists the keys by number. The list is the table's own.
-func (t *Table) Keys() [][]byte { return t.keys }
+func (t *Table) Keys() [][]byte { return t.wanted.Keys }
 
 // allow raises the limits of the keys whose values some commands read.
 func (t *Table) allow(cmds []Command) {
@@ -123,10 +70,10 @@ func (t *Table) allowValues(c *Command) {
 	c.EachPart(func(o command.Operation) {
 		for o.ReadsValues() && o.Keys.Left > 0 {
 			if t.limits == nil {
-				t.limits = make([]uint32, len(t.keys))
+				t.limits = make([]uint32, len(t.wanted.Keys))
 			}
 			if key := o.Keys.Bytes(); key[0] == NamespaceKey {
-				number := t.add(key)
+				number := t.wanted.Add(key)
 				t.limits[number] = max(t.limits[number], uint32(c.ValueLimit()))
 			}
 		}
@@ -145,7 +92,7 @@ func (t *Table) Limit(number uint32) uint32 {
 func (t *Table) Limits() []uint32 { return t.limits }
 
 // Hashes lists the Hash of each of Keys.
-func (t *Table) Hashes() []uint64 { return t.hashes }
+func (t *Table) Hashes() []uint64 { return t.wanted.Hashes }
 
 // Complete reports whether every key has its record.
 func (t *Table) Complete() bool { return t.lacking == 0 }
@@ -170,10 +117,10 @@ func (t *Table) Lookup(key []byte) ([]byte, bool) {
 
 // numberOf is for a table that may be nil.
 func (t *Table) numberOf(key []byte) (number uint32, listed bool) {
-	if t == nil || len(t.keys) == 0 {
+	if t == nil || len(t.wanted.Keys) == 0 {
 		return 0, false
 	}
-	slot := *t.slot(key, Hash(key))
+	slot := *t.wanted.Slot(key, keyset.Hash(key))
 	return slot - 1, slot != 0
 }
 
@@ -182,10 +129,10 @@ func (t *Table) KeyedHash(number uint32, secret keyhash.Secret) uint64 {
 	if t.prepared && t.secret == secret {
 		return t.keyed[number]
 	}
-	return secret.Hash(t.keys[number])
+	return secret.Hash(t.wanted.Keys[number])
 }
 
 // hashesOf is overlayKey for a key of a prepared table.
 func (t *Table) hashesOf(number uint32) overlay.Key {
-	return overlay.Key{Keyed: t.keyed[number], Hash: uint32(t.hashes[number])}
+	return overlay.Key{Keyed: t.keyed[number], Hash: uint32(t.wanted.Hashes[number])}
 }

@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/engine/command"
+	"holdout/internal/engine/schema"
 )
 
 // These are batches that only a thief with a gateway's key would send.
@@ -72,11 +73,11 @@ func noCommands(uint64) []Command { return nil }
 func TestAStreamThatConfirmsNothingStandsStill(t *testing.T) {
 	w := newWorld(t)
 	stopped := Batch{Stream: w.x.Register(), Number: 2, Commands: []Command{mustParse(t, "INCR n").Chained(1 << 40)}}
-	left := stream{last: 1, forgetAt: w.x.now.add(StreamLife)} // release 1.1.0 let one batch take a stream past the limit
+	left := schema.Stream{Last: 1, ForgetAt: w.x.now.Add(StreamLife)} // release 1.1.0 let one batch take a stream past the limit
 	for chain := range uint64(command.MaxStops + 1) {
-		left.stops = append(left.stops, stop{1 + chain, 1})
+		left.Stops = append(left.Stops, schema.Stop{Chain: 1 + chain, Batch: 1})
 	}
-	w.x.putStream(streamKey(stopped.Stream), left)
+	w.x.putStream(schema.StreamKey(stopped.Stream), left)
 	if _, outcome := w.runBatch(stopped); outcome == Ran {
 		t.Fatal("a batch ran behind too many stops")
 	}
@@ -91,12 +92,12 @@ func TestAStreamThatConfirmsNothingStandsStill(t *testing.T) {
 func TestASweepForgetsOnlySoManyRepliesAtOnce(t *testing.T) {
 	w := newWorld(t)
 	var keys [][]byte
-	for range 2 * command.MaxSweepLogBytes / command.MaxUnconfirmed / (Effect{Key: repliesKey(1, 1)}).Size() {
-		key := streamKey(w.x.Register())
-		w.x.putStream(key, stream{last: command.MaxUnconfirmed})
+	for range 2 * command.MaxSweepLogBytes / command.MaxUnconfirmed / (Effect{Key: schema.RepliesKey(1, 1)}).Size() {
+		key := schema.StreamKey(w.x.Register())
+		w.x.putStream(key, schema.Stream{Last: command.MaxUnconfirmed})
 		keys = append(keys, key)
 	}
-	w.x.now = w.x.now.add(2 * StreamLife)
+	w.x.now = w.x.now.Add(2 * StreamLife)
 	if swept := w.x.Run(Sweep(keys)).Int; swept == 0 || w.x.Size() > command.MaxSweepLogBytes+1<<20 {
 		t.Errorf("%d of %d streams were forgotten, in an entry of %d bytes", swept, len(keys), w.x.Size())
 	}
@@ -104,7 +105,7 @@ func TestASweepForgetsOnlySoManyRepliesAtOnce(t *testing.T) {
 
 func TestAStreamOfRelease1GoesToItsFirstSender(t *testing.T) {
 	w := newWorld(t)
-	id, den, nyc := w.x.Register(), OwnerOf("den/gateway"), OwnerOf("nyc/gateway")
+	id, den, nyc := w.x.Register(), schema.OwnerOf("den/gateway"), schema.OwnerOf("nyc/gateway")
 	w.runBatch(Batch{Stream: id, Number: 1, Sender: den})
 	w.commit()
 	w.failOver()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/codec"
+	"holdout/internal/engine/logclock"
 )
 
 func TestTheSkewConvertsOnlyTimesOfDay(t *testing.T) {
@@ -15,7 +16,7 @@ func TestTheSkewConvertsOnlyTimesOfDay(t *testing.T) {
 		w.expect("SET before v EX 100", "OK")
 		w.x.SetSkew(Skew(skew))
 		w.commit()
-		now := testEpoch.OfDay(Skew(skew)).millis() / 1000
+		now := testEpoch.OfDay(Skew(skew)).Millis() / 1000
 		w.expect("TTL before", "100")
 		w.expect("EXPIRETIME before", fmt.Sprint(now+100))
 		w.expect(fmt.Sprint("SET k v EXAT ", now+600), "OK")
@@ -35,7 +36,7 @@ func TestTheSkewConvertsOnlyTimesOfDay(t *testing.T) {
 }
 
 func TestNoSkewAddsNoByte(t *testing.T) {
-	if got, want := AppendTimes(nil, Times{Time: 5, Uptime: 7}), codec.AppendInt(codec.AppendInt(nil, Time(5)), Uptime(7)); !bytes.Equal(got, want) {
+	if got, want := logclock.AppendTimes(nil, Times{Time: 5, Uptime: 7}), codec.AppendInt(codec.AppendInt(nil, Time(5)), Uptime(7)); !bytes.Equal(got, want) {
 		t.Errorf("got %x, want %x", got, want)
 	}
 }

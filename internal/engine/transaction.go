@@ -3,9 +3,8 @@ package engine
 import (
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"holdout/internal/engine/command"
+	"holdout/internal/engine/schema"
 )
 
 // Transaction joins the commands between MULTI and EXEC, which must not be
@@ -42,7 +41,7 @@ func (m *machine) exec(o command.Operation) Reply {
 		return Reply{Kind: KindNilArray}
 	}
 	if o.Resends() {
-		return m.resend(o.Values)
+		return m.resend(o.Values, o.ResendsAt())
 	}
 	replies := make([]Reply, o.Values.Left)
 	for i := 0; i < len(replies) && !m.mustStop(); i++ {
@@ -66,13 +65,9 @@ func WatchOf(reply Reply, i int, name []byte) (Watch, bool) {
 	return Watch{Key: name, Since: Time(reply.Int)}, reply.Kind == KindInteger
 }
 
-// AccountDigest stands for the record of an account, or for its absence, and is never zero.
-// The record has a version, so the digest changes even if the balance comes back to what it was.
-func AccountDigest(record []byte) int64 { return int64(xxhash.Sum64(record) | 1) }
-
 // accountDigest is that of the account that has the same name as a client key.
 func (m *machine) accountDigest(key []byte) int64 {
-	return AccountDigest(m.read(siblingKey(NamespaceAccount, key)))
+	return schema.AccountDigest(m.read(schema.SiblingKey(NamespaceAccount, key)))
 }
 
 // watch answers with the time or, if accounts are watched too, with an array of the time and their digests.
@@ -123,8 +118,8 @@ func (m *machine) watchFailed(o command.Operation) bool {
 // changedSince may err towards true, in one case: the key has no record, and
 // the watch is so old that a tombstone could have come and gone.
 func (m *machine) changedSince(key []byte, since Time) bool {
-	if it := m.item(key); it.changed != 0 {
-		return it.changed > since
+	if it := m.item(key); it.Changed != 0 {
+		return it.Changed > since
 	}
-	return m.now >= since.add(tombstoneLife)
+	return m.now >= since.Add(schema.TombstoneLife)
 }

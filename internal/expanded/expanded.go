@@ -1,9 +1,9 @@
 // Package expanded takes a released log entry to the records that it changes, at a log and at each store. It does no I/O.
 //
-// Most records follow from an entry's postings (engine.EntryPostings), and take three times their room. So postings
+// Most records follow from an entry's postings (logentry.EntryPostings), and take three times their room. So postings
 // travel to a store in a folded form, which its redo log keeps as it arrived: see share.go. The store unfolds them (records.go).
 //
-// Invariant: whichever way an entry takes, its effects are those that engine.DecodeEntry gives, with each block of
+// Invariant: whichever way an entry takes, its effects are those that logentry.DecodeEntry gives, with each block of
 // postings replaced by its stored.Records.
 package expanded
 
@@ -13,6 +13,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/keyhash"
 	"holdout/internal/posting"
 	"holdout/internal/wire"
@@ -26,7 +27,7 @@ type Entry struct {
 	explicit []engine.Effect // those that the log carries, without the blocks
 	hashes   []uint64        // of their keys
 
-	postings engine.EntryPostings
+	postings logentry.EntryPostings
 	count    int                  // of those
 	stripes  cluster.PartitionSet // that keep them
 
@@ -37,7 +38,7 @@ type Entry struct {
 
 // Decode reads the data of a sequencer's entry, but not yet its postings. The result refers to the data.
 func Decode(data []byte, secret keyhash.Secret) (*Entry, error) {
-	logged, err := engine.DecodeExplicit(data)
+	logged, err := logentry.DecodeExplicit(data)
 	if err != nil {
 		return nil, err
 	}

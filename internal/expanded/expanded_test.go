@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/format"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/posting/stored"
@@ -65,7 +66,7 @@ func TestStoresAndMemoryGetWhatDecodeEntryGives(t *testing.T) {
 	forms := map[string]int{}
 	for round := range 400 {
 		data := payments.Next(random.IntN(1 << random.IntN(9)))
-		header, entry := must(engine.DecodeEntryHeader(data)), must(Decode(data, cluster.KnownSecret))
+		header, entry := must(logentry.DecodeEntryHeader(data)), must(Decode(data, cluster.KnownSecret))
 		var wanted cluster.PartitionSet
 		for range random.IntN(2 << random.IntN(11)) {
 			wanted.Add(cluster.Partition(random.IntN(cluster.Partitions)))
@@ -159,7 +160,7 @@ func TestALargeValueOutlastsTheNextEntry(t *testing.T) {
 			return l.pack([]uint32{0}, 0)
 		},
 		"whole": func(value []byte) []byte {
-			return foldWhole(engine.EntryPostings{Blocks: [][]byte{append([]byte{1, 1, 0, 0, 0}, value...)}}, 0)
+			return foldWhole(logentry.EntryPostings{Blocks: [][]byte{append([]byte{1, 1, 0, 0, 0}, value...)}}, 0)
 		},
 	} {
 		var records Records

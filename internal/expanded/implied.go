@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/keyhash"
 	"holdout/internal/posting"
 )
@@ -53,7 +54,7 @@ func (l *impliedEffects) add(hash uint64, key int, value []byte, due engine.Time
 }
 
 // derive adds those effects of an entry's blocks that lie in some partitions.
-func (l *impliedEffects) derive(postings engine.EntryPostings, secret keyhash.Secret, wanted cluster.PartitionSet) error {
+func (l *impliedEffects) derive(postings logentry.EntryPostings, secret keyhash.Secret, wanted cluster.PartitionSet) error {
 	return postings.VisitImplied(func(key, value []byte, due engine.Time, number uint64) {
 		hash := secret.Hash(key)
 		if !wanted.Has(cluster.PartitionOfHash(hash)) {

@@ -11,6 +11,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/keyhash"
 	"holdout/internal/posting/stored"
 	"holdout/internal/wire"
@@ -80,7 +81,7 @@ func (r *Records) Unfold(e *wire.Applied, wanted cluster.PartitionSet, secret ke
 
 func (r *Records) unfoldWhole(in *codec.Reader, uptime time.Duration, wanted cluster.PartitionSet, secret keyhash.Secret) error {
 	var space [4][]byte
-	postings := engine.EntryPostings{Items: in.Bytes(), Blocks: space[:0]}
+	postings := logentry.EntryPostings{Items: in.Bytes(), Blocks: space[:0]}
 	for in.Len() > 0 && in.Err() == nil {
 		postings.Blocks = append(postings.Blocks, in.Bytes())
 	}

@@ -7,6 +7,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
 	"holdout/internal/posting"
@@ -96,7 +97,7 @@ func beginForm(form byte, uptime time.Duration, bytes int) []byte {
 	return codec.AppendUint(append(make([]byte, 0, overhead+bytes), form), uint64(uptime/time.Second))
 }
 
-func foldWhole(p engine.EntryPostings, uptime time.Duration) []byte {
+func foldWhole(p logentry.EntryPostings, uptime time.Duration) []byte {
 	size := len(p.Items)
 	for _, block := range p.Blocks {
 		size += binary.MaxVarintLen32 + len(block)

@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// freshFor is the wait up to which a flow is served in the order of arrival.
+	// freshFor is the wait up to which a flow is served in the order of arrival. No client is near its timeout by then.
 	freshFor = 20 * time.Millisecond
-	// A flow's turn is so many bytes, or so large a part of the window.
+	// A flow's turn is so many bytes, or so large a part of the window. Shorter turns would cost more than the commands
+	// that they admit, and longer ones would let one host fill the window before the next has had any.
 	leastTurnBytes, turnsInWindow = 1 << 10, 64
 )
 
@@ -48,7 +49,7 @@ type gate struct {
 
 // path is a way to the cluster: an upstream.Stream, or an upstream.Reads.
 type path interface {
-	Add(upstream.Ticket)
+	Add(upstream.Handle)
 	Serving() bool
 	Queued() int // commands that have been added and not answered
 }

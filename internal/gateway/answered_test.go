@@ -1,9 +1,10 @@
 package gateway
 
 import (
-	"holdout/internal/logpos"
 	"strings"
 	"testing"
+
+	"holdout/internal/logpos"
 
 	"holdout/internal/api/gatewayapi"
 	"holdout/internal/wire"

@@ -43,7 +43,7 @@ var everyCommand = map[role][]string{
 }
 
 // testedApart change how their connection speaks, or always fail.
-var testedApart = []string{"multi", "exec", "discard", "watch", "resend", "hello", "quit", "cluster", "subscribe", "psubscribe", "unsubscribe", "punsubscribe"}
+var testedApart = []string{"multi", "exec", "discard", "watch", "resend", "import", "hello", "quit", "cluster", "subscribe", "psubscribe", "unsubscribe", "punsubscribe"}
 
 // eachCommand prepares a world for the examples, lets a test change it, and visits each example with a new connection.
 func eachCommand(t *testing.T, prepare func(*world), visit func(w *world, c *client, command string, does role)) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/gateway/meter"
 	"holdout/internal/wire"
 )
 
@@ -141,7 +142,7 @@ func TestAClientWaitsForItsOwnShareAndIsNamed(t *testing.T) {
 		t.Errorf("%d commands have been sent", sent)
 	}
 	w.clock.jump(w.server.shards.deadline - 10*time.Second)
-	w.await("it to be forgotten", func() bool { w.clock.jump(noticePeriod); return w.server.snapshot().CostlyClient == nil })
+	w.await("it to be forgotten", func() bool { w.clock.jump(meter.NoticePeriod); return w.server.snapshot().CostlyClient == nil })
 }
 
 func TestAFloodThatWaitsForItsShareStaysInItsSocket(t *testing.T) {

@@ -91,7 +91,7 @@ func (p *pipeline) whyLate(late *request) string {
 	switch {
 	case sh.stale(late):
 		return whyStale
-	case p.next == p.requests.Head && cmp.Or(p.owner, p).out.bytes >= sh.backlogLimit():
+	case p.next == p.requests.Head && cmp.Or(p.owner, p).out.Bytes >= sh.backlogLimit():
 		return "overload: this connection has not read its earlier replies"
 	case p.next == p.requests.Head && p.wait.gate != nil && p.wait.gate.path == nil && sh.obstacle() == "":
 		return "overload: this connection asks for more than its share; send less, or smaller commands"

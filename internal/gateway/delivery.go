@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"holdout/internal/gateway/outbox"
 	"holdout/internal/gateway/session"
 	"holdout/internal/net/socket"
 )
@@ -31,27 +32,27 @@ type sender struct {
 	state   atomic.Int32
 	output  io.Writer
 	hurrier socket.Hurrier // beneath it, or nil
-	chunk   chunk
+	chunk   outbox.Chunk
 	owed    int // of the chunk, in the accounts of unsent replies
 }
 
 // sendReplies hands the next chunk to a writer, or else has the present one call back.
 func (p *pipeline) sendReplies() {
 	s, sh := &p.sender, p.shard
-	if p.out.bytes == 0 && !p.ended || s.state.CompareAndSwap(writing, awaited) || s.state.Load() == awaited {
+	if p.out.Bytes == 0 && !p.ended || s.state.CompareAndSwap(writing, awaited) || s.state.Load() == awaited {
 		return
 	}
-	p.out.reuse(s.chunk)
-	if s.chunk = p.out.take(); s.chunk.size() == 0 {
+	p.out.Reuse(s.chunk)
+	if s.chunk = p.out.Take(); s.chunk.Size() == 0 {
 		return
 	}
-	buffer := s.chunk.bufferBytes()
-	p.out.bytes += buffer
+	buffer := s.chunk.BufferBytes()
+	p.out.Bytes += buffer
 	sh.unsent += buffer
-	if s.owed = s.chunk.size() + buffer; s.owed <= lightChunkBytes {
+	if s.owed = s.chunk.Size() + buffer; s.owed <= lightChunkBytes {
 		p.noteTaken()
 	}
-	if p.out.bytes > 0 || p.ended {
+	if p.out.Bytes > 0 || p.ended {
 		s.state.Store(awaited)
 	} else {
 		s.state.Store(writing)
@@ -60,7 +61,7 @@ func (p *pipeline) sendReplies() {
 }
 
 func (p *pipeline) noteTaken() {
-	p.out.bytes -= p.sender.owed
+	p.out.Bytes -= p.sender.owed
 	p.shard.unsent -= p.sender.owed
 	p.sender.owed = 0
 }
@@ -76,10 +77,10 @@ func writeAll(ready []*pipeline) {
 // writeAtOnce reports whether it has dealt with the chunk.
 func (p *pipeline) writeAtOnce() bool {
 	s := &p.sender
-	if s.hurrier == nil || s.chunk.large != nil || s.chunk.size() > lightChunkBytes || !s.hurrier.Hurry() {
+	if s.hurrier == nil || !s.chunk.IsRendered() || s.chunk.Size() > lightChunkBytes || !s.hurrier.Hurry() {
 		return false
 	}
-	err := s.chunk.writeTo(s.output)
+	err := s.chunk.Send(s.output)
 	if sent := s.hurrier.EndHurry(); err != nil || !sent || !s.state.CompareAndSwap(writing, idle) {
 		go func() { p.endWrite(cmp.Or(err, s.hurrier.Flush())) }()
 	}
@@ -89,7 +90,7 @@ func (p *pipeline) writeAtOnce() bool {
 // write sends the chunk, however long that takes.
 func (p *pipeline) write() {
 	s := &p.sender
-	if err := s.chunk.writeTo(s.output); err != nil || !s.state.CompareAndSwap(writing, idle) {
+	if err := s.chunk.Send(s.output); err != nil || !s.state.CompareAndSwap(writing, idle) {
 		p.endWrite(err)
 	}
 }
@@ -100,8 +101,8 @@ func (p *pipeline) endWrite(err error) {
 	p.shard.lock()
 	defer p.shard.unlock()
 	p.noteTaken()
-	p.out.reuse(s.chunk)
-	s.chunk = chunk{}
+	p.out.Reuse(s.chunk)
+	s.chunk = outbox.Chunk{}
 	if s.state.Store(idle); err != nil {
 		p.discardReplies()
 		p.depart(session.Gone)

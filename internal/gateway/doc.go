@@ -17,15 +17,17 @@
 //	pages.go                   how a read of postings or a scan keeps its place among writes; previews.go reads scans ahead
 //	intake.go, reader.go       the pipeline as its session sees it
 //	handover.go                the pipeline as the paths see it
-//	delivery.go, outbox.go     replies on their way to the socket
+//	delivery.go                replies on their way from the outbox to the socket
 //	admit.go, profile.go       the gates, each a window and a fair queue, and who is refused under overload
 //	allowance.go, ownwork.go   which writes keep to the stores' pace; the gate for what the gateway does by itself
-//	price.go, heavy.go         what a request is charged, and the rules for large ones; lengths.go guesses what it will read
-//	crowding.go                the hosts for which there was lately no connection, which Sentinel sends elsewhere
-//	hosts.go, census.go        what each client host has and sends; costly.go names the one that asks most
+//	price.go, heavy.go         what a request is charged, and the rules for large ones
+//	cutoff.go                  sending clients to another gateway when this one reaches no leader
+//	hosts.go, census.go        what each client host has and sends
+//	localreads.go              reads that a nearby site answers
+//	stall.go                   asking for the file of users after a stall
 //	join.go                    retries that share their original's answer
 //	deadline.go, timers.go     giving up on a request in time, or when its client has gone; patience.go spares a long pipeline
 //	pause.go                   requests whose age is unknown
-//	flow.go                    the limits on memory; heap.go fits them to the machine
-//	status.go                  what the gateway reports, with latency.go, meters.go, links.go and unserved.go
+//	flow.go                    the limits on memory
+//	status.go                  what the gateway reports, with meters.go, links.go and unserved.go
 package gateway

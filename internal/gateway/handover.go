@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+
 	"holdout/internal/logpos"
 
 	"holdout/internal/engine"
@@ -20,7 +21,7 @@ func (p *pipeline) handOver(r *request, passed *gate, to path) {
 		p.shard.gates.stores.window.Add(r.Price.Bytes - int(r.stored))
 		r.stored = int32(r.Price.Bytes)
 	}
-	to.Add(upstream.Ticket{
+	to.Add(upstream.Handle{
 		Connection: p, Number: p.next, Epoch: p.epoch, Write: r.Write, Large: r.Price.Bytes > ordinaryBytes, Alone: p.alone(), Merged: r.Merged,
 		Window: passed.window, Bytes: int32(r.Price.Bytes), Stored: r.stored,
 	})
@@ -43,7 +44,7 @@ func (p *pipeline) Turns(epoch uint32) *upstream.Turns {
 	return &p.turns
 }
 
-func (p *pipeline) Resolve(t *upstream.Ticket) {
+func (p *pipeline) Resolve(t *upstream.Handle) {
 	if t.Epoch != p.epoch {
 		return
 	}
@@ -57,7 +58,7 @@ func (p *pipeline) Resolve(t *upstream.Ticket) {
 	p.shard.touch(p)
 }
 
-func (p *pipeline) Complete(t *upstream.Ticket, reply *engine.Reply) {
+func (p *pipeline) Complete(t *upstream.Handle, reply *engine.Reply) {
 	if r := p.request(t.Number, t.Epoch); r != nil {
 		p.complete(r, reply)
 	} else if t.Epoch == p.epoch && reply.Kind == engine.KindDeferred {
@@ -67,11 +68,11 @@ func (p *pipeline) Complete(t *upstream.Ticket, reply *engine.Reply) {
 	}
 }
 
-func (p *pipeline) Unfinished(t *upstream.Ticket) {
+func (p *pipeline) Unfinished(t *upstream.Handle) {
 	p.sendAgain(p.request(t.Number, t.Epoch))
 }
 
-func (p *pipeline) GiveUp(t upstream.Ticket, reason string) {
+func (p *pipeline) GiveUp(t upstream.Handle, reason string) {
 	if r := p.request(t.Number, t.Epoch); r != nil {
 		p.giveUp(r, reason)
 	}

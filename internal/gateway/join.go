@@ -6,8 +6,8 @@ package gateway
 // wait meanwhile, and it joins only with nothing before it, which keeps the connection's order.
 func (p *pipeline) join(r *request) bool {
 	if command := r.Command.Idempotent(); r.original == nil && command != nil && !r.admitted && p.alone() {
-		if r.original = p.shard.router.Originals.Find(command); r.original != nil {
-			p.shard.retries.Push(p.ticket())
+		if r.original = p.shard.router.Originals.Find(command, r.Command.Login); r.original != nil {
+			p.shard.retries.Push(p.handle())
 		}
 	}
 	if r.original == nil || !r.original.Ended() {

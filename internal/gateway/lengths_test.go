@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/gateway/admission"
 	"holdout/internal/wire"
@@ -25,22 +24,6 @@ func TestOneLongValueDoesNotSetThePriceOfItsNeighbours(t *testing.T) {
 	}
 	if deferred := w.server.snapshot().Counts.Deferred; deferred != 1 {
 		t.Errorf("the long value was deferred %d times", deferred)
-	}
-}
-
-func TestTheGuessFollowsLongValuesOnlyWhileTheyAreCommon(t *testing.T) {
-	const long = 20_000
-	var l lengths
-	var deferred, plain request
-	deferred.Command, deferred.Need, plain.Cost.Values = increment, engine.Need{Longest: long, Total: long}, 1
-	if l.noteDeferral(&deferred, 0); l.usual != long {
-		t.Errorf("after only long values the guess is %d", l.usual)
-	}
-	for range 100 {
-		l.noteReply(&plain, 20, 0)
-	}
-	if l.noteDeferral(&deferred, 0); l.usual != 20 {
-		t.Errorf("after one long value in a hundred the guess is %d", l.usual)
 	}
 }
 

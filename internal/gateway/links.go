@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/gateway/admission"
 	"holdout/internal/net/bandwidth"
 	"holdout/internal/resp"
 	"holdout/internal/wire"
@@ -14,13 +15,19 @@ import (
 // greet greets all logs, tries the links to them, and tells the shards if the one to the leader is full.
 func (s *shards) greet(now time.Duration) {
 	var callers wire.Callers
-	s.each(func(sh *shard) { callers = callers.And(sh.census.callers) })
+	var largest admission.Share
+	s.each(func(sh *shard) {
+		callers = callers.And(sh.census.callers)
+		if share := sh.gates.writes.window.Share(); share.Bytes > largest.Bytes {
+			largest = share
+		}
+	})
 
 	late := s.writesAreLate()
 
 	needs, first := map[cluster.Process]uint64{}, s.all[0]
 	first.lock()
-	first.router.Greet(late, callers)
+	first.router.Greet(late, callers, wire.Window(largest))
 	leader := first.router.Leader().Log
 	for _, log := range first.router.HeardLogs() {
 		needs[log] = bandwidth.Need(s.traffic.Rate(), s.layout.Current().Settings.MinLinkRate)

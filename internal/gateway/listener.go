@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"holdout/internal/engine"
+	"holdout/internal/engine/logclock"
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/session"
 	"holdout/internal/net/preauth"
@@ -28,7 +28,7 @@ const acceptPause = 100 * time.Millisecond
 
 // admit accepts clients until ctx ends. It first waits to hear the log's time, unless it has kept one that can date their commands.
 func (s *Server) admit(ctx context.Context, connections *sync.WaitGroup) error {
-	if d := s.shards.pauses; !d.KeptWithin(d.Limit/2, engine.TimeOf(s.cfg.Clock.Wall())) { // a guess, which begin does not rely on
+	if d := s.shards.pauses; !d.KeptWithin(d.Limit/2, logclock.TimeOf(s.cfg.Clock.Wall())) { // a guess, which begin does not rely on
 		select {
 		case <-d.Dated():
 		case <-time.After(s.limits.shutFor):

@@ -5,6 +5,7 @@ import (
 
 	"holdout/internal/api/gatewayapi"
 	"holdout/internal/gateway/admission"
+	"holdout/internal/gateway/meter"
 )
 
 // gateNames are in the order of gates.all. The last is that of ownWork.
@@ -51,4 +52,42 @@ func (sh *shard) addGates(all map[string]gatewayapi.Gate, shards int) {
 		add(gateNames[i], &g.meter, g.window)
 	}
 	add(gateNames[len(gateNames)-1], &sh.ownWork.meter, new(admission.Window))
+}
+
+// timeAnswer counts a command that went to the cluster, or was given up.
+func (sh *shard) timeAnswer(answered *request) {
+	latency := &sh.readLatency
+	if answered.Write {
+		latency = &sh.writeLatency
+		sh.lateness.Observe(sh.now-answered.Came, 1+uint64(answered.Merged))
+	}
+	latency.Observe(sh.now-answered.Came, 1+uint64(answered.Merged))
+}
+
+// writesAreLate is of those that were answered since the last call.
+func (s *shards) writesAreLate() bool {
+	var sum meter.Lateness
+	s.each(func(sh *shard) {
+		sum.Add(sh.lateness)
+		sh.lateness = meter.Lateness{RoundTrip: sh.gates.writes.window.RoundTrip()}
+	})
+	return sum.IsTooMuch()
+}
+
+// reportWait is how long a connection waits at the gates between its reports, each of which takes a lock that all shards share.
+const reportWait = 50 * time.Millisecond
+
+// waitedFor notes the end of a wait at a gate.
+func (p *pipeline) waitedFor(bytes int, since time.Duration) {
+	now := p.shard.now
+	p.spent += bytes
+	if p.heldFor += now - since; p.heldFor < reportWait || p.socket == nil {
+		return
+	}
+	who := gatewayapi.CostlyClient{Address: p.socket.RemoteAddr().String()}
+	if client := p.identity.Load(); client != nil {
+		who.Client = *client
+	}
+	p.shard.costly.Add(who, p.spent, p.heldFor, now)
+	p.spent, p.heldFor = 0, 0
 }

@@ -15,6 +15,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/fifo"
+	"holdout/internal/gateway/meter"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/net/transport"
@@ -37,11 +38,11 @@ type flood struct {
 // modelPath stands in for a stream, or for the read path.
 type modelPath struct {
 	leaderless bool
-	waiting    fifo.Queue[upstream.Ticket]
+	waiting    fifo.Queue[upstream.Handle]
 	commands   int // that have been sent
 }
 
-func (m *modelPath) Add(t upstream.Ticket) { m.waiting.Push(t) }
+func (m *modelPath) Add(t upstream.Handle) { m.waiting.Push(t) }
 func (m *modelPath) Serving() bool         { return !m.leaderless }
 func (m *modelPath) Queued() int           { return m.waiting.Len() + m.commands }
 
@@ -53,14 +54,14 @@ func (noNetwork) Send(cluster.Process, transport.Lane, []byte) bool { return tru
 // newBareShard has no goroutine, no connection and no cluster.
 func newBareShard(t *testing.T) *shard {
 	layout, quiet := cluster.NewLive(cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, 7000)), slog.New(slog.DiscardHandler)
-	shared := &common{costly: new(costlyClients), layout: layout, clock: clock.System(), deadline: 10 * time.Second, payments: new(admission.Payments), upstream: &upstream.Shared{Network: noNetwork{}}}
+	shared := &common{costly: new(meter.CostlyClients), layout: layout, clock: clock.System(), deadline: 10 * time.Second, payments: new(admission.Payments), upstream: &upstream.Shared{Network: noNetwork{}}}
 	sh := newShard(shared, quiet, quiet, defaultLimits)
 	t.Cleanup(sh.poller.Close)
 	return sh
 }
 
 type flight struct {
-	upstream.Ticket
+	upstream.Handle
 	sentAt time.Duration
 }
 
@@ -111,8 +112,8 @@ func (f *flood) run(length time.Duration) {
 			if t.Stored > 0 {
 				f.router.Stores.Replied(int(t.Stored), 1, t.sentAt, f.now)
 			}
-			t.Connection.Resolve(&t.Ticket)
-			t.Connection.Complete(&t.Ticket, &engine.Reply{Kind: engine.KindInteger})
+			t.Connection.Resolve(&t.Handle)
+			t.Connection.Complete(&t.Handle, &engine.Reply{Kind: engine.KindInteger})
 		}
 		if f.now%tickEvery == 0 {
 			f.tickGates(f.now)
@@ -143,7 +144,7 @@ func (f *flood) run(length time.Duration) {
 
 func (c *floodClient) goOn() {
 	for c.sender.state.Swap(idle) != idle {
-		for reply := range strings.Lines(string(c.sender.chunk.text)) {
+		for reply := range strings.Lines(string(c.sender.chunk.Text)) {
 			if reply[0] == '-' {
 				c.refused++
 			} else {
@@ -381,7 +382,7 @@ func TestFloorsDoNotPushEachOtherUp(t *testing.T) {
 		for _, g := range gates {
 			for ; !g.window.Full(); sent[g.window]++ {
 				g.window.Add(bytes)
-				link.Push(flight{upstream.Ticket{Window: g.window}, f.now})
+				link.Push(flight{upstream.Handle{Window: g.window}, f.now})
 			}
 		}
 	}

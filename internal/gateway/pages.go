@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"holdout/internal/engine"
+	"holdout/internal/engine/paging"
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
@@ -15,7 +16,7 @@ import (
 //
 // Invariant: a reply shows every earlier command of its connection, and no later one.
 //
-//   - A read of postings sends a stand-in through the stream, which brings back an engine.Bookmark. Its reply is as of there,
+//   - A read of postings sends a placeholder through the stream, which brings back an paging.Bookmark. Its reply is as of there,
 //     so the later commands go on meanwhile.
 //   - A scan is no snapshot. It begins once all before it have taken effect, and nothing behind it leaves
 //     before it has ended. Its pages may be from any position until then, so a command that left sooner could show an older state.
@@ -26,8 +27,8 @@ func (r *request) isScan() bool {
 	return r.Page != nil && (r.Page.Postings == nil || r.Page.Postings.OfThePresent)
 }
 
-// chooseStandIn decides whether the next request, which reads pages, is to send a command through the stream first.
-func (p *pipeline) chooseStandIn(r *request, streamed bool) {
+// choosePlaceholder decides whether the next request, which reads pages, is to send a command through the stream first.
+func (p *pipeline) choosePlaceholder(r *request, streamed bool) {
 	if r.preview != nil && !streamed && (p.reading > 0 || !p.writesLately()) {
 		p.dropPreview(r)
 	}
@@ -40,17 +41,17 @@ func (p *pipeline) chooseStandIn(r *request, streamed bool) {
 	} else if r.isScan() {
 		r.Command = engine.Constant(engine.OK)
 	} else {
-		r.Command = engine.AskBookmark(r.Page.Postings.Account)
+		r.Command = paging.AskBookmark(r.Page.Postings.Account)
 	}
 }
 
-// takePlace takes the reply to a stand-in.
+// takePlace takes the reply to a placeholder.
 func (r *request) takePlace(reply *engine.Reply) {
 	if reply.Kind == engine.KindError {
 		r.Text, r.done = resp.AppendError(nil, string(reply.Text)), true
 	} else if r.isScan() {
 		r.placed, r.Page.InLog = true, true
-	} else if bookmark, ok := engine.BookmarkOf(reply); ok {
+	} else if bookmark, ok := paging.BookmarkOf(reply); ok {
 		r.placed = true
 		r.Page.Postings.SetBookmark(bookmark)
 	} else {
@@ -58,7 +59,7 @@ func (r *request) takePlace(reply *engine.Reply) {
 	}
 }
 
-// placeScan is for a scan with nothing before it in the stream, which so needs no stand-in.
+// placeScan is for a scan with nothing before it in the stream, which so needs no placeholder.
 func (p *pipeline) placeScan(r *request) bool {
 	r.placed, r.Price = true, admission.Price{}
 	p.next++
@@ -116,7 +117,7 @@ func (p *pipeline) addCopy(r request) {
 	p.shard.touch(pages)
 }
 
-// divertScan is for a pipeline of pages whose scan no round has confirmed. The owner takes the scan back, and sends a stand-in for it.
+// divertScan is for a pipeline of pages whose scan no round has confirmed. The owner takes the scan back, and sends a placeholder for it.
 // That is harmless although it has its place, since nothing behind it has left.
 func (p *pipeline) divertScan() {
 	o := p.owner

@@ -2,10 +2,11 @@ package gateway
 
 import (
 	"fmt"
-	"holdout/internal/logpos"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"holdout/internal/logpos"
 
 	"holdout/internal/engine"
 	"holdout/internal/net/transport"

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logclock"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/lab/known"
@@ -168,7 +169,7 @@ func TestAGatewayOnAnEmptyFolderRidesOutTheOutage(t *testing.T) {
 		want string
 	}{{time.Minute, "1"}, {1000 * time.Hour, refusal}} {
 		tell := func(s *Server, age time.Duration) {
-			s.shards.receive("chi/log", wire.Encode(&wire.Standing{Term: 1, Reached: uint64(engine.TimeOf(time.Now().Add(-age)))}))
+			s.shards.receive("chi/log", wire.Encode(&wire.Standing{Term: 1, Reached: uint64(logclock.TimeOf(time.Now().Add(-age)))}))
 		}
 		w := startWorld(t, "", 1, func(*cluster.Settings) {}, func(s *Server) { tell(s, c.age) }, func(l *limits) { l.shutFor = 0 })
 		w.await("an open port", w.server.shards.listening.Load)

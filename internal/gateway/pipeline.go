@@ -2,17 +2,20 @@ package gateway
 
 import (
 	"fmt"
-	"holdout/internal/logpos"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"holdout/internal/logpos"
+
 	"holdout/internal/api/gatewayapi"
 	"holdout/internal/engine"
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/fifo"
+	"holdout/internal/gateway/lengths"
+	"holdout/internal/gateway/outbox"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/resp"
@@ -43,10 +46,10 @@ type pipeline struct {
 
 	unanswered int // the client's commands that the requests stand for
 
-	inHeavy     bool   // its tickets are in the heavy stream
+	inHeavy     bool   // its handles are in the heavy stream
 	chain       uint64 // of those, since any may be deferred: see engine.Command.Chained
 	turns       upstream.Turns
-	streamed    int    // unresolved tickets in the stream
+	streamed    int    // unresolved handles in the stream
 	writes      int    // those of them that write
 	streamUntil uint64 // until the requests before this one are answered, all go in the stream
 	lastWrite   time.Duration
@@ -72,19 +75,19 @@ type pipeline struct {
 	held    int // memory of the requests
 	spare   int // and of the empty places in their queue
 	fetched int // memory of their replies, until rendered
-	out     outbox
+	out     outbox.Outbox
 	replies uint64 // put there so far
 
 	flying        underWay
-	spent         int // since its last report to costlyClients
+	spent         int // since its last report to meter.CostlyClients
 	debt          debt
 	allowance     allowance
 	pipelines     bool          // it has had several commands unanswered at once
 	heldFor       time.Duration // at gates, likewise
 	identity      atomic.Pointer[gatewayapi.Client]
 	usesLongNames bool // one of its commands on a hold has been deferred, so the later ones pay for long names at once
-	lengths       lengths
-	shortValues   atomic.Bool // a copy of lengths.short, for the reader
+	lengths       lengths.Guess
+	shortValues   atomic.Bool // a copy of lengths.Short, for the reader
 
 	host      netip.Addr // of the client
 	hostUsage *hostUsage // of that host
@@ -124,7 +127,7 @@ func (p *pipeline) advance() {
 	full := !p.ended && !p.hasRoom()
 	p.staging.setClosed(full)
 	p.profile.HoldBack(full, p.unanswered, p.shard.now)
-	if short := p.lengths.short(); short != p.shortValues.Load() {
+	if short := p.lengths.Short(); short != p.shortValues.Load() {
 		p.shortValues.Store(short)
 	}
 	p.noteSpare()
@@ -156,7 +159,7 @@ func (p *pipeline) dispatch(r *request) bool {
 	}
 	streamed := r.Write || p.decided < p.streamUntil || p.writes > 0 || p.streamed > 0 && p.shard.now-p.lastWrite < returnToReadPath
 	if r.Page != nil && p.owner == nil {
-		p.chooseStandIn(r, streamed)
+		p.choosePlaceholder(r, streamed)
 	}
 	if r.Price.Bytes == 0 {
 		p.quote(r)
@@ -316,7 +319,7 @@ func (p *pipeline) complete(r *request, reply *engine.Reply) {
 		p.shard.unserved.why = ""
 	}
 	if p.endFetch(r); r.Cost.Values > 0 {
-		p.lengths.noteReply(r, lengthShown(r.Command, reply), p.shard.now)
+		p.lengths.NoteReply(&r.Call, lengths.Shown(r.Command, reply), p.shard.now)
 	}
 	switch {
 	case r.reading && p.backlog(r) >= p.shard.backlogLimit():

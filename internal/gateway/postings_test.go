@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/net/transport"
 	"holdout/internal/posting"
@@ -53,10 +53,10 @@ func (w *world) fetchPostings(m *wire.Read) {
 	if q.Holds { // it knows only one id
 		key := []byte("ih")
 		record := w.history.at(at, key)
-		if payer, _ := engine.PayerOfHold(key, record); engine.IsOpenHold(key, record) && string(payer) == string(q.Account) {
+		if payer, _ := schema.PayerOfHold(key, record); schema.IsOpenHold(key, record) && string(payer) == string(q.Account) {
 			answer.Keys, answer.Values = [][]byte{key}, [][]byte{record}
 		}
-		page.Spans, page.Numbers = nil, []uint64{uint64(engine.AccountDigest(w.history.at(at, q.Account)))}
+		page.Spans, page.Numbers = nil, []uint64{uint64(schema.AccountDigest(w.history.at(at, q.Account)))}
 		if w.history.at(at, q.Account) == nil {
 			page.Status = wire.PageNoAccount
 		}

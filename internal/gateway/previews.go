@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"holdout/internal/engine"
+	"holdout/internal/engine/paging"
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
@@ -9,9 +10,9 @@ import (
 
 // Nothing may leave behind a scan that is being read, so a connection that mixes scans with payments would get only one of each
 // through in two round trips. The scans that wait in its queue are therefore read ahead. When such a scan's turn comes,
-// its stand-in has the leader confirm that the reply is still true at that very place, and the later commands follow at once.
+// its placeholder has the leader confirm that the reply is still true at that very place, and the later commands follow at once.
 //
-// Invariant: a preview reaches the client only once it is confirmed. If it cannot be, the stand-in is deferred with all
+// Invariant: a preview reaches the client only once it is confirmed. If it cannot be, the placeholder is deferred with all
 // behind it, and the scan is read in its turn as any other is.
 
 const (
@@ -25,7 +26,7 @@ const (
 type preview struct {
 	ready, failed bool
 	reply         engine.Reply
-	listing       engine.Listing
+	listing       paging.Listing
 }
 
 // previews is what a pipeline keeps for reading ahead.
@@ -112,7 +113,7 @@ func (p *pipeline) skipPreview(r *request) bool {
 }
 
 // keepPreview takes a reply, unless there is no room for it.
-func (p *pipeline) keepPreview(v *preview, reply *engine.Reply, listing engine.Listing) {
+func (p *pipeline) keepPreview(v *preview, reply *engine.Reply, listing paging.Listing) {
 	if reply.Memory() > previewBytes || p.shard.held >= p.shard.limits.heldInAll/2 {
 		return
 	}

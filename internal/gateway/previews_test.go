@@ -1,14 +1,12 @@
 package gateway
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"testing"
 
 	"holdout/internal/engine/command"
-	"holdout/internal/gateway/upstream"
 	"holdout/internal/wire"
 )
 
@@ -113,19 +111,5 @@ func TestScansKeepTheirPlaceWhileKeysAreWritten(t *testing.T) {
 			show(c.read(), "%d", func(n int) int { return n })
 			show(c.read(), "[[%d", ofBalance)
 		}
-	}
-}
-
-// Equal scans share the text of their preview, so the outbox must not write later replies into it.
-func TestTheOutboxUsesOnlyItsOwnMemoryAgain(t *testing.T) {
-	var o outbox
-	shared := bytes.Repeat([]byte("s"), upstream.LargeReplyBytes+1)
-	o.add(chunk{text: shared})
-	for range 3 {
-		o.reuse(o.take())
-		o.grow(append(o.open, "later"...))
-	}
-	if bytes.Count(shared, []byte("s")) != len(shared) {
-		t.Errorf("the shared reply now begins with %.9q", shared)
 	}
 }

@@ -21,7 +21,7 @@ const (
 	// a byte of that takes no more of the leader's time than a byte of a transfer does. This has room for about eight names.
 	ordinaryScriptBytes = 8 << 10
 
-	// These bound the guesses of lengths.go.
+	// These bound the guesses of package lengths.
 	loneGuess = 2 << 10              // in all, and without charge, for a command that is alone
 	mostGuess = engine.MaxValueBytes // in all, so that a huge command is known as such before it runs
 )
@@ -45,7 +45,7 @@ func (p *pipeline) quote(r *request) {
 	alone, values := p.next == p.requests.Head, r.Cost.Values
 	limit, bytes := 0, r.Cost.Fixed+upstream.FollowedBytes*len(r.Followed)
 	if values > 0 && r.Need == r.borrowedNeed { // it has learned nothing itself, and an equal command may have since its last quote
-		r.Need = p.lengths.neededBy(r.Command)
+		r.Need = p.lengths.NeededBy(r.Command)
 		r.borrowedNeed = r.Need
 	}
 	switch {
@@ -55,7 +55,7 @@ func (p *pipeline) quote(r *request) {
 			limit = engine.MaxValueBytes - 1 // see engine.Command.ScriptsMayBeHuge
 		}
 	case values > 0:
-		limit = min(max(2*p.lengths.usual, 2*int(r.foreseen), upstream.LeastGuess), engine.MaxValueBytes, mostGuess/values)
+		limit = min(max(2*p.lengths.Usual(), 2*int(r.foreseen), upstream.LeastGuess), engine.MaxValueBytes, mostGuess/values)
 		if bytes += values * limit; alone {
 			limit = max(limit, loneGuess/values)
 		}
@@ -103,7 +103,7 @@ func (p *pipeline) deferred(r *request, need engine.Need) {
 		p.dropPreviews(p.decided)
 	} else if r != nil && need.Total > 0 {
 		r.Need, p.usesLongNames = need, p.usesLongNames || r.Cost.Holds > 0
-		p.lengths.noteDeferral(r, p.shard.now)
+		p.lengths.NoteDeferral(&r.Call, p.shard.now)
 	}
 	if p.shard.counts.Deferred++; r != nil && r.reading {
 		p.sendAgain(r)

@@ -65,7 +65,7 @@ func (f *flood) dialMany(host byte, count int) (sockets []*modelSocket) {
 // step delivers the replies, and reads what the gateway will take.
 func (s *modelSocket) step(replied func(payment int, paid bool)) {
 	for s.sender.state.Swap(idle) != idle {
-		for reply := range bytes.Lines(s.sender.chunk.text) {
+		for reply := range bytes.Lines(s.sender.chunk.Text) {
 			replied(s.unanswered.First().payment, reply[0] != '-')
 			s.unanswered.Pop()
 		}

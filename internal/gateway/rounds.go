@@ -18,9 +18,9 @@ const (
 	// goroutine of its own. Lighter rounds are done sooner than another thread is woken.
 	lightCommands = 64
 	lightRound    = time.Millisecond
-	// readerPatience is how long a round waits for the commands that its readers are still parsing.
+	// readerTimeout is how long a round waits for the commands that its readers are still parsing.
 	// Those would otherwise wait for the next round. A reader may be blocked, so there must be a limit.
-	readerPatience = 500 * time.Microsecond
+	readerTimeout = 500 * time.Microsecond
 	// arrivalGap is the least gap after a round that has let in new connections, whose quotas are for each round.
 	arrivalGap = time.Millisecond
 )
@@ -35,11 +35,11 @@ type roundOutcome struct {
 
 // roundRunner runs the rounds of one shard, one at a time.
 type roundRunner struct {
-	shard    *shard
-	patience *sched.Timer
-	running  bool              // in the background
-	finished chan roundOutcome // of that round
-	last     roundOutcome
+	shard       *shard
+	readerTimer *sched.Timer
+	running     bool              // in the background
+	finished    chan roundOutcome // of that round
+	last        roundOutcome
 }
 
 // runRounds starts a round at every shard whenever there is work, and then rests for a gap.
@@ -47,7 +47,7 @@ func (s *shards) runRounds(ctx context.Context) {
 	runners := make([]*roundRunner, len(s.all))
 	for i, sh := range s.all {
 		defer sh.poller.Close()
-		runners[i] = &roundRunner{shard: sh, patience: sched.NewTimer(), finished: make(chan roundOutcome, 1)}
+		runners[i] = &roundRunner{shard: sh, readerTimer: sched.NewTimer(), finished: make(chan roundOutcome, 1)}
 	}
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -77,6 +77,7 @@ func (s *shards) runRounds(ctx context.Context) {
 
 // gap is how long to gather commands after a round.
 func (o roundOutcome) gap() (gap time.Duration) {
+	// About what a command costs the gateway. So a large round is followed by a gap as long as itself, though few messages are under way.
 	const perCommand = 2 * time.Microsecond
 	if o.commands > 0 {
 		gap = sched.Gap(o.underWay, time.Duration(o.commands)*perCommand)
@@ -138,11 +139,11 @@ func (r *roundRunner) awaitReaders(finished <-chan struct{}) (waited time.Durati
 		return 0
 	}
 	began := time.Now()
-	r.patience.Reset(readerPatience)
+	r.readerTimer.Reset(readerTimeout)
 	select {
 	case <-finished:
-		r.patience.Stop()
-	case <-r.patience.C:
+		r.readerTimer.Stop()
+	case <-r.readerTimer.C:
 	}
 	return time.Since(began)
 }

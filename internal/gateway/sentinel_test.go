@@ -134,7 +134,7 @@ func TestAGatewayTellsItsSiblingsForWhomItLacksRoom(t *testing.T) {
 	}
 	w.connect().expect("-ERR max number of clients reached")
 	expectCrowding(false, "127.0.0.1")
-	w.clock.jump(crowdedFor) // the host has kept its connections, and tried no more
+	w.clock.jump(siblings.CrowdedFor) // the host has kept its connections, and tried no more
 	expectCrowding(false, "127.0.0.1")
 	for host := range byte(limit / 2) {
 		connect(2 + host)
@@ -147,7 +147,7 @@ func TestAGatewayTellsItsSiblingsForWhomItLacksRoom(t *testing.T) {
 	}
 	w.await("the connections to end", func() bool { return w.server.snapshot().Connections == 0 })
 	expectCrowding(true, "127.0.0.1")
-	w.clock.jump(crowdedFor)
+	w.clock.jump(siblings.CrowdedFor)
 	expectCrowding(false, "")
 }
 

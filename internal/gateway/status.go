@@ -12,6 +12,7 @@ import (
 	"holdout/internal/api/gatewayapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/gateway/meter"
 	"holdout/internal/gateway/siblings"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/net/adminrpc"
@@ -69,7 +70,7 @@ func (s *Server) snapshot() gatewayapi.Status {
 	status := gatewayapi.Status{Entry: s.cfg.Self.Place(), Era: s.cfg.Layout.Current().Era.Number, FailedLogins: s.sessions.FailedLogins()}
 	status.Starting = !s.shards.listening.Load()
 	status.Gates = map[string]gatewayapi.Gate{}
-	var writes, reads recentLatencies
+	var writes, reads meter.Recent
 	s.shards.each(func(sh *shard) {
 		status.Leader, status.Term, status.Roster = sh.router.Leader().Log.Place(), sh.router.Leader().Term, sh.roster
 		if time.Since(sh.ledAt) > clock.HearsayLife {
@@ -82,11 +83,11 @@ func (s *Server) snapshot() gatewayapi.Status {
 		status.UnsentBytes += int64(sh.unsent)
 		status.Counts.Add(sh.counts)
 		sh.addGates(status.Gates, len(s.shards.all))
-		sh.writeLatency.addTo(&status.WriteWaits, &writes)
-		sh.readLatency.addTo(&status.ReadWaits, &reads)
+		sh.writeLatency.AddTo(&status.WriteWaits, &writes)
+		sh.readLatency.AddTo(&status.ReadWaits, &reads)
 	})
-	status.CostlyClient = s.shards.costly.worst(s.cfg.Clock.Monotonic())
-	status.Writes, status.Reads = writes.flow(), reads.flow()
+	status.CostlyClient = s.shards.costly.Worst(s.cfg.Clock.Monotonic())
+	status.Writes, status.Reads = writes.Flow(), reads.Flow()
 	return status
 }
 
@@ -120,9 +121,9 @@ func (s *Server) health() siblings.Health {
 		connections += sh.pipelines.len()
 	}
 	if s.limits.full(connections) {
-		s.shards.crowding.note(everyHost, now)
+		s.shards.crowding.Note(siblings.EveryHost, now)
 	}
-	full, fullFor := s.shards.crowding.recent(now, func(host netip.Addr) bool {
+	full, fullFor := s.shards.crowding.Recent(now, func(host netip.Addr) bool {
 		_, _, room := s.shards.roomFor(host, &s.limits)
 		return room
 	})

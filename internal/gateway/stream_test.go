@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"holdout/internal/logpos"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +9,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"holdout/internal/logpos"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"

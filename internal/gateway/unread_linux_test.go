@@ -45,8 +45,8 @@ func withAndWithoutTLS(t *testing.T, test func(*testing.T, listenerKind)) {
 	t.Run("TLS", func(t *testing.T) { test(t, withTLS(t, format.Newest)) })
 }
 
-// withTLS gives a gateway that has keys for its clients only. Its users are app and stayer.
-func withTLS(t *testing.T, active format.Version) (d listenerKind) {
+// withTLS gives a gateway that has keys for its clients only. Its users are app, stayer and any others.
+func withTLS(t *testing.T, active format.Version, others ...users.User) (d listenerKind) {
 	c := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
 	c.Format, c.Settings.CommandDeadline = active, 2*testTimeout
 	d.world = startWorldOf(t, c, "ash/log", 1, func(s *Server) {
@@ -59,6 +59,10 @@ func withTLS(t *testing.T, active format.Version) (d listenerKind) {
 		list := new(users.List)
 		for _, name := range []string{"app", "stayer"} {
 			list, err = list.With(users.Login{Name: name, Secret: testSecret}, users.ReadWrite)
+			must(t, err)
+		}
+		for _, user := range others {
+			list, err = list.WithRights(users.Login{Name: user.Name, Secret: testSecret}, user.Role, user.Rights)
 			must(t, err)
 		}
 		must(t, folder.SaveUsers(list))

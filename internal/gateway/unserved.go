@@ -49,7 +49,7 @@ func (sh *shard) whyUnserved() string {
 	type share struct{ connections, bytes int }
 	shares, worst := map[netip.Addr]share{}, netip.Addr{}
 	for _, p := range sh.pipelines.all() {
-		s := share{shares[p.host].connections + 1, shares[p.host].bytes + modestBytes + p.held + p.out.bytes}
+		s := share{shares[p.host].connections + 1, shares[p.host].bytes + modestBytes + p.held + p.out.Bytes}
 		if shares[p.host] = s; s.bytes >= shares[worst].bytes {
 			worst = p.host
 		}

@@ -13,6 +13,8 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logclock"
+	"holdout/internal/engine/schema"
 	"holdout/internal/lab/ports"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
@@ -171,7 +173,7 @@ func startWorldOf(t *testing.T, c *cluster.Cluster, leader cluster.Process, shar
 		networks: map[cluster.Process]*transport.Network{}, leader: leader, term: 1,
 		history: history{versions: map[string][]version{}},
 	}
-	w.executor = engine.NewExecutor(&w.history, engine.Entry{Times: engine.Times{Time: engine.TimeOf(time.Now())}}, time.Hour, cluster.KnownSecret)
+	w.executor = engine.NewExecutor(&w.history, engine.Entry{Times: engine.Times{Time: logclock.TimeOf(time.Now())}}, time.Hour, cluster.KnownSecret)
 	w.executor.Interpret(script.NewInterpreter())
 	w.history.add(w.executor.Finish())
 	quiet, links := slog.New(slog.DiscardHandler), simtest.LastingSockets{Except: w.address} // only a script loses messages
@@ -318,7 +320,7 @@ func (w *world) fetch(m *wire.Read) {
 	var answers [testStores]wire.Fetched
 	for slot, key := range m.Keys {
 		a := &answers[cluster.PartitionOf(cluster.KnownSecret, key).StoreNumber(testStores)]
-		value, _ := engine.Abridge(key, w.history.at(at, key), (&wire.Fetch{Abridge: true, Limits: m.Limits}).Limit(slot))
+		value, _ := schema.Abridge(key, w.history.at(at, key), (&wire.Fetch{Abridge: true, Limits: m.Limits}).Limit(slot))
 		a.Slots, a.Values = append(a.Slots, uint32(slot)), append(a.Values, value)
 	}
 	if m.Scan != nil {

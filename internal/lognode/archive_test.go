@@ -25,7 +25,7 @@ func TestALogThatStartsOverStillFillsAGap(t *testing.T) {
 		repository := must(backuprepo.Create(t.Context(), must(objstore.Open(share)), p.cluster, *p.cluster.Backup))
 		hasGap := func() bool {
 			time.Sleep(time.Second) // a listing costs more than a second of the cluster
-			gaps, _, err := repository.Gaps(t.Context(), backuprepo.Stamp{})
+			gaps, _, err := repository.Gaps(t.Context(), backuprepo.Position{})
 			check(err)
 			return len(gaps) > 0
 		}

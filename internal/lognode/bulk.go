@@ -6,13 +6,15 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/net/transport"
+	"holdout/internal/sched"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 	"holdout/internal/wire"
 )
 
 const (
-	// maxUnsentBulk bounds the messages with entries that wait to be encoded.
+	// maxUnsentBulk bounds the messages with entries that wait to be encoded. It is as many as
+	// a leader may have unreleased entries. Further ones are dropped, and the core sends them again.
 	maxUnsentBulk = 1024
 	// smallBulkBytes of such messages are encoded and written in about the time that it takes to wake a thread.
 	smallBulkBytes = 32 << 10
@@ -81,7 +83,7 @@ func (q *bulkQueue) take(onlySmall bool) (messages []protocol.Message) {
 	switch {
 	case q.sending || len(q.waiting) == 0:
 	case onlySmall && q.bytes >= smallBulkBytes:
-		nudge(q.wake)
+		sched.Nudge(q.wake)
 	default:
 		messages, q.waiting, q.bytes, q.sending = q.waiting, nil, 0, true
 	}
@@ -102,6 +104,6 @@ func (q *bulkQueue) send(messages []protocol.Message) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.sending = false; len(q.waiting) > 0 {
-		nudge(q.wake)
+		sched.Nudge(q.wake)
 	}
 }

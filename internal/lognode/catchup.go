@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/lognode/feed"
 	"holdout/internal/voting/protocol"
 )
 
@@ -29,7 +30,7 @@ func catchUpStep(waiting []protocol.Write, now engine.Time) (n int, pace time.Du
 	var first, last engine.Time
 	for bytes := 0; n < len(waiting); n++ {
 		for _, e := range waiting[n].Entries {
-			if at := timeOf(e); at != 0 {
+			if at := feed.TimeOf(e); at != 0 {
 				first, last = cmp.Or(first, at), at
 			}
 		}

@@ -153,7 +153,7 @@ func testTheLastSiteOutlivesDamageToEntriesThatItsStoresHave(t *testing.T) {
 		}
 		do("PERSIST n") // so that all before it is applied
 		last := r.logs["chi/log"].Status().Voting.Last.Index
-		r.await("the stores have it", func() bool { slowest, _ := r.logs["chi/log"].stores.site("chi"); return slowest.Applied.Index >= last })
+		r.await("the stores have it", func() bool { slowest, _ := r.logs["chi/log"].stores.Site("chi"); return slowest.Applied.Index >= last })
 		r.stop("chi/log")
 		segments := must(filepath.Glob(filepath.Join(r.config("chi/log").Dir, logFolder, "*.log")))
 		old := segments[len(segments)-2]

@@ -7,8 +7,9 @@
 // leader have a goroutine each, and follow the voter's progress. What
 // needs no I/O is in the packages below this one.
 //
-// open.go starts the process, and server.go lists its goroutines. A write, and
-// then a read, pass through these in turn, as in docs/architecture.md:
+// open.go starts the process, and server.go lists its goroutines. world.go is all that
+// the packages feed, memory and operator may ask of the rest. A write, and then a read,
+// pass through these in turn, as in docs/architecture.md:
 //
 //	handle.go      where each message goes
 //	listing.go     what is done with a batch before its turn
@@ -16,16 +17,14 @@
 //	voter.go       the voting core behind its lock
 //	bulk.go        sending its entries to the other sites
 //	disk.go        the core's writes, which share syncs
-//	feed.go        what one store is sent next; feeder.go runs one for each
-//	decoded.go     the latest entries, decoded once for all feeds; entry.go reads their headers
-//	stores.go      what the stores report
+//	feed/          sending released entries to the stores, and what the stores report
 //	reads.go       vouching for a read, and routing it; relay.go passes an answer on to a gateway that cannot hear the store
 //	postings.go    reads of the feed and of statements
 //
 // Around that path:
 //
-//	memory.go      the accounts and ids that a log keeps in memory; preload.go loads them, spotcheck.go checks them
-//	standing.go    telling gateways who leads
+//	memory/        the accounts and ids that a log keeps in memory
+//	standing.go    telling gateways who leads; audience.go keeps what they say
 //	time.go        asking the other places for the time
 //	retention.go   which id_retention and posting_retention count
 //	evidence.go    what stores and gateways know of a log that has gone back
@@ -36,9 +35,8 @@
 //
 // For operators:
 //
-//	layouts.go     making layouts
+//	operator/      layouts, handovers, drains, and the order for a forced recovery
 //	scrubbing.go   having the copies compared
-//	maintenance.go handovers, drains and planned stops
 //	era.go         forced recovery; expiry.go resumes the expiry of holds afterwards
-//	status.go      with outlook.go, events.go and history.go, what they are shown
+//	status.go      with events.go and history.go, what they are shown
 package lognode

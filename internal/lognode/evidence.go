@@ -3,11 +3,13 @@ package lognode
 import (
 	"context"
 	"fmt"
-	"holdout/internal/logpos"
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lognode/feed"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/wire"
 )
 
 // Stores and gateways have seen released entries, and so can tell that a log has gone back. The voting
@@ -36,7 +38,7 @@ func (s *Server) holdsFor(gateway cluster.Process) (at logpos.Position) {
 }
 
 // outgrown reports a store that the log has been trimmed past, and whose last entry is not known to have been the log's.
-// It must not be told to start over: see feed.contradicts.
+// It must not be told to start over: see contradicts in package feed.
 func (s *Server) outgrown(applied logpos.Position) (so bool) {
 	if applied.Index != 0 && applied.Index < s.log.Base().Index {
 		s.voter.between(func() { so = s.voter.node.Contradicts(applied) || s.voter.node.CannotProve(applied) })
@@ -70,7 +72,7 @@ func (s *Server) tellOfForeignStores(ctx context.Context) error {
 	told := map[cluster.Process]bool{}
 	return every(ctx, time.Second, func() error {
 		for _, store := range s.layout.Current().Stores(s.site) {
-			report, _ := s.stores.last(store)
+			report, _ := s.stores.Last(store)
 			why := s.whyForeign(report.Applied)
 			if why != "" && !told[store] {
 				s.logger.Warn("not feeding a store", "store", store, "why", why)
@@ -79,4 +81,15 @@ func (s *Server) tellOfForeignStores(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// onReport records how far a store is. One whose history is not the log's does
+// not count as a copy, whatever it says of itself.
+func (s *Server) onReport(from cluster.Process, r wire.Report) {
+	s.hearReleased(from, r.Applied)
+	s.hearRetention(from, retentions{r.RetentionSetting, r.PostingRetentionSetting})
+	if progress, _ := s.voter.watch(); feed.Diverged(s.log, progress.released.Index, r.Applied) || progress.leading && s.log.Last().Lacks(r.Applied) {
+		r.Serving, r.Flushed, r.Durable = false, 0, cluster.PartitionSet{}
+	}
+	s.stores.Observe(from, r)
 }

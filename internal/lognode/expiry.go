@@ -26,10 +26,11 @@ type ageingRules struct {
 	idWindow     time.Duration // see engine.Times.IDsKeptFor
 	retentions   retentions
 	expiryPaused bool
+	importing    bool
 }
 
 func (r *leadership) publishRules(released engine.Times) {
-	rules := ageingRules{retentions: retentions{released.IDRetention, released.PostingsKeptFor()}, idWindow: released.IDsKeptFor().Truncate(time.Second), expiryPaused: released.ExpiryPaused}
+	rules := ageingRules{retentions: retentions{released.IDRetention, released.PostingsKeptFor()}, idWindow: released.IDsKeptFor().Truncate(time.Second), expiryPaused: released.ExpiryPaused, importing: released.Importing}
 	if shown := r.rules.Load(); released.Time != 0 && (shown == nil || *shown != rules) {
 		r.rules.Store(new(rules))
 	}
@@ -37,7 +38,7 @@ func (r *leadership) publishRules(released engine.Times) {
 
 func (r *leadership) describeRules(status *logapi.Status, c *cluster.Cluster) {
 	if rules := r.rules.Load(); rules != nil {
-		status.ExpiryPaused = rules.expiryPaused
+		status.ExpiryPaused, status.Importing = rules.expiryPaused, rules.importing
 		r.describeRetentions(status, c, rules.retentions)
 	}
 }

@@ -35,9 +35,9 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	case *wire.Register:
 		s.onRegister(input{from: from, message: m, size: len(frame)})
 	case *wire.Preloaded:
-		s.memory.questions.deliver(from, m.ID, m)
+		s.questions.Deliver(from, m.ID, m)
 	case *wire.Fetched:
-		if s.memory.questions.deliver(from, m.ID, m) {
+		if s.questions.Deliver(from, m.ID, m) {
 			return
 		}
 		if r := s.leadership.Load(); r != nil && !s.relayed(m) && !r.hedger.Answered(s.clock.Monotonic(), from, m.ID) {
@@ -104,10 +104,10 @@ func send(net *transport.Network, to cluster.Process, lane transport.Lane, m wir
 
 // Operations adds what an operator can ask of a log.
 func (s *Server) Operations(mux *http.ServeMux) {
-	s.handleMaintenance(mux)
+	s.requests.Handle(mux)
 	s.handleScrub(mux)
-	logapi.ChangeLayout.Handle(mux, s.changeLayout)
 	s.handleRecovery(mux)
 	logapi.ResumeExpiry.Handle(mux, s.resumeExpiry)
 	s.handleBackups(mux)
+	logapi.KeepTrail.Handle(mux, s.keepTrail)
 }

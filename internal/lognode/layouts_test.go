@@ -23,12 +23,12 @@ func testNewLeaderFindsAReleasedLayoutThatNeverSpread(t *testing.T) {
 	r.await("a leader has released a layout, and told nobody", func() bool {
 		for _, log := range r.logs {
 			if lead := log.leadership.Load(); lead != nil {
-				if changed, _ := log.changeLayout(t.Context(), planner.Change{MoveRate: 1 << 20}); changed.Layout == nil {
+				if changed, _ := log.requests.ChangeLayout(t.Context(), planner.Change{MoveRate: 1 << 20}); changed.Layout == nil {
 					return false // with it, the layout controller has done its own reading
 				}
 				next, _, _ = planner.Change{MoveRate: 7 << 20}.Apply(log.layout.Current())
 				released := make(chan []byte, 1)
-				lead.swap.Store(&sequencer.Swap{Version: next.Version, Layout: next.EncodeLayout(), Done: func(b []byte) { released <- b }})
+				lead.layouts.OfferSwap(&sequencer.Swap{Version: next.Version, Layout: next.EncodeLayout(), Done: func(b []byte) { released <- b }})
 				select {
 				case <-released:
 					r.stop(log.self)
@@ -60,7 +60,7 @@ func testTheLastVotersLogIsNotReaddressed(t *testing.T) {
 	var changed logapi.Changed
 	var err error
 	r.await("the leader has decided", func() bool {
-		changed, err = r.logs["ash/log"].changeLayout(t.Context(), planner.Change{Readdress: "ash/log", Addresses: []string{"127.0.0.2:1", "127.0.0.2:2"}})
+		changed, err = r.logs["ash/log"].requests.ChangeLayout(t.Context(), planner.Change{Readdress: "ash/log", Addresses: []string{"127.0.0.2:1", "127.0.0.2:2"}})
 		return changed.NotNow == ""
 	})
 	if err == nil || !strings.Contains(err.Error(), "last voter") {

@@ -3,8 +3,6 @@ package lognode
 import (
 	"context"
 	"fmt"
-	"holdout/internal/logpos"
-	"holdout/internal/voting/quorum"
 	"math/rand/v2"
 	"runtime/debug"
 	"strings"
@@ -15,10 +13,13 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/hedge"
 	"holdout/internal/lognode/logtime"
+	"holdout/internal/lognode/operator"
 	"holdout/internal/lognode/sequencer"
+	"holdout/internal/logpos"
 	"holdout/internal/net/transport"
 	"holdout/internal/sched"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 	"holdout/internal/wire"
 )
 
@@ -61,8 +62,8 @@ type leadership struct {
 	resumeExpiry atomic.Bool                 // an operator has asked for that
 	rules        atomic.Pointer[ageingRules] // nil until an entry of this term is released
 
-	changes chan request                   // for the layout controller
-	swap    atomic.Pointer[sequencer.Swap] // from the layout controller; a tick finds it
+	layouts *operator.Controller
+	trail   trailInbox
 }
 
 // input is a message for the sequencer, with its size on the wire, or more if it takes far more in memory.
@@ -104,7 +105,7 @@ func (r *leadership) put(inbox chan input, in input) bool {
 	return true
 }
 
-// runReigns leads whenever the voting core does, or is about to.
+// runLeadership leads whenever the voting core does, or is about to.
 func (s *Server) runLeadership(ctx context.Context) error {
 	for ctx.Err() == nil {
 		progress, changed := s.voter.watch()
@@ -127,10 +128,11 @@ func (s *Server) runLeadership(ctx context.Context) error {
 func (s *Server) lead(ctx context.Context, term logpos.Term) error {
 	r := &leadership{
 		server: s, term: term, began: s.clock.Monotonic(), host: s.layout.Current().HostOf(s.site), ended: make(chan struct{}),
-		hedger: hedge.New(s.self, s.stores.routes.Load, s.sendFetch), changes: make(chan request),
+		hedger: hedge.New(s.self, s.stores.Routes, s.sendFetch), trail: newTrailInbox(),
 		gap: sched.NewTimer(), outgoing: s.net.NewBatch(),
 		requests: make(chan input, inboxSize), answers: make(chan input, inboxSize),
 	}
+	r.layouts = s.requests.NewController(r.ended)
 	s.leadership.Store(r)
 	s.announce()
 	ctx, stop := context.WithCancel(ctx)
@@ -138,7 +140,7 @@ func (s *Server) lead(ctx context.Context, term logpos.Term) error {
 
 	seq, err := r.begin(ctx)
 	if seq != nil {
-		tasks.Go(r.controlLayout)
+		tasks.Go(r.layouts.Run)
 		tasks.Go(func() {
 			_ = every(ctx, hedge.TickEvery, func() error { r.hedger.Tick(s.clock.Monotonic()); return nil })
 		})
@@ -182,9 +184,9 @@ func (r *leadership) begin(ctx context.Context) (*sequencer.Sequencer, error) {
 	if !r.awaitElection(ctx) {
 		return nil, nil
 	}
-	s.stores.wakeFeeds()
+	s.stores.WakeFeeds()
 	for last := s.voter.last(); ; time.Sleep(time.Millisecond) {
-		tail, ok, err := readTail(s.log, last, s.stores.routes.Load().Applied, s.stores.furthest())
+		tail, ok, err := readTail(s.log, last, s.stores.Routes().Applied, s.stores.Furthest())
 		if progress, _ := s.voter.watch(); err != nil || !r.lasts(ctx, progress) {
 			return nil, err
 		}
@@ -196,6 +198,7 @@ func (r *leadership) begin(ctx context.Context) (*sequencer.Sequencer, error) {
 			return sequencer.New(sequencer.Config{
 				Term: r.term, Limits: sequencer.DefaultLimits(), IDRetention: retention, HashSecret: s.layout.Current().HashSecret,
 				FirstFetch: rand.Uint64() >> 2, Tail: tail, Resident: s.memory, Fault: r.reportFault, Released: s.meters.released,
+				Import: s.layout.Current().Import,
 			}, r, now), nil
 		}
 	}
@@ -285,8 +288,11 @@ func (r *leadership) inbox(seq *sequencer.Sequencer) chan input {
 
 // takeArrived never waits, and stops in time for a step however fast the inboxes refill.
 func (r *leadership) takeArrived(seq *sequencer.Sequencer) {
-	if swap := r.swap.Swap(nil); swap != nil {
+	if swap := r.layouts.TakeSwap(); swap != nil {
 		seq.SwapLayout(swap)
+	}
+	for len(r.trail.arrived) > 0 {
+		seq.KeepTrail(<-r.trail.arrived)
 	}
 	for range 2 * inboxSize {
 		select {
@@ -308,11 +314,11 @@ func (r *leadership) conditions(seq *sequencer.Sequencer, p progress) sequencer.
 	r.timers.advance(s.clock.Monotonic(), now.Passed)
 	r.waiting.release(seq, s.clocks, now)
 	return sequencer.Conditions{
-		Now: r.timers.now, Unconfirmed: r.timers.unconfirmed, LogTime: now.Time, Skew: now.Skew, Format: s.layout.Current().Format, Routes: s.stores.routes.Load(),
-		Released: p.released.Index, Admitted: p.refusal == "" && !p.yields, Frozen: p.fullLogs != 0 || !s.stores.covered.Load(), Congested: p.room == voting.Congested,
+		Now: r.timers.now, Unconfirmed: r.timers.unconfirmed, LogTime: now.Time, Skew: now.Skew, Format: s.layout.Current().Format, Routes: s.stores.Routes(),
+		Released: p.released.Index, Admitted: p.refusal == "" && !p.yields, Frozen: p.fullLogs != 0 || !s.stores.Covered(), Congested: p.room == voting.Congested,
 		Crowded: p.room == voting.Crowded, LargestEntry: int(s.layout.Current().Settings.Timing().Backlog()),
 		Gathering: r.gathered != nil, Writable: r.writable && s.audience.hears(r.timers.own, r.host),
-		NoRoom: whyShortOfSpace(s.stores.routes.Load()), HoldLag: now.HoldLag, HoldMargin: now.HoldMargin,
+		NoRoom: whyShortOfSpace(s.stores.Routes()), HoldLag: now.HoldLag, HoldMargin: now.HoldMargin,
 		Retention: r.retentions.count(s.layout.Current()), ResumeExpiry: r.resumeExpiry.Load(),
 	}
 }
@@ -354,6 +360,7 @@ const tickEntryBytes = 80
 
 // gatherAfter has the next entry gather batches for a while. However small, an entry costs a sync at every site and some twenty messages.
 func (r *leadership) gatherAfter(entry logpos.Position, bytes int) {
+	// A payment takes about 70 bytes of an entry and a microsecond of the executor. So the gap lasts about as long as the entry took to make.
 	const perByte = 15 * time.Nanosecond
 	if gap := sched.Gap(int(entry.Index-r.released.Index), time.Duration(bytes)*perByte); gap > 0 {
 		r.gap.Reset(gap)

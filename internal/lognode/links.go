@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
+	"holdout/internal/lognode/copies"
 	"holdout/internal/net/bandwidth"
 	"holdout/internal/voting"
 	"holdout/internal/voting/protocol"
@@ -22,8 +23,8 @@ type linkState struct {
 	strained bool
 	// bottleneck says so if this site leads, and writes wait for its links to the other voters.
 	bottleneck string
-	// standIns says since when each witness has been tried in the place of its gateways.
-	standIns map[cluster.Process]time.Duration
+	// probeTargets says since when each witness has been tried in the place of its gateways.
+	probeTargets map[cluster.Process]time.Duration
 }
 
 // measureLinks runs at every site, since any may have to lead.
@@ -45,16 +46,16 @@ func (s *Server) measureLinks() error {
 		}
 	}
 	since := map[cluster.Process]time.Duration{}
-	for _, witness := range standIns(layout, gateways, inTouch) {
-		needs[witness], since[witness] = bandwidth.LeastNeed, cmp.Or(last.standIns[witness], now)
+	for _, witness := range probeTargets(layout, gateways, inTouch) {
+		needs[witness], since[witness] = bandwidth.LeastNeed, cmp.Or(last.probeTargets[witness], now)
 	}
 	readings := s.meter.Tick(needs)
 	// A gateway that falls silent for a moment casts no doubt on its link.
 	maps.DeleteFunc(readings, func(peer cluster.Process, r bandwidth.Reading) bool {
-		return since[peer] != 0 && now-since[peer] < standInPatience && !r.Proven
+		return since[peer] != 0 && now-since[peer] < probeTargetTimeout && !r.Proven
 	})
 	next := linkStateOf(layout, readings, demand.Log)
-	next.Unproven, next.standIns = unproven(layout, readings, last.Unproven), since
+	next.Unproven, next.probeTargets = unproven(layout, readings, last.Unproven), since
 	if r := s.leadership.Load(); r == nil {
 		s.demand.set(demand)
 	} else {
@@ -67,12 +68,12 @@ func (s *Server) measureLinks() error {
 	return nil
 }
 
-// standInPatience is how long such a witness has to prove its link, before that is doubted.
-const standInPatience = 5 * time.Second
+// probeTargetTimeout is how long such a witness has to prove its link, before that is doubted.
+const probeTargetTimeout = 5 * time.Second
 
-// standIns is the witnesses in touch whose entry points have no gateway in touch. Their links are tried instead, but only
+// probeTargets is the witnesses in touch whose entry points have no gateway in touch. Their links are tried instead, but only
 // to prove them.
-func standIns(layout *cluster.Cluster, gateways []cluster.Process, inTouch map[quorum.Host]time.Duration) (witnesses []cluster.Process) {
+func probeTargets(layout *cluster.Cluster, gateways []cluster.Process, inTouch map[quorum.Host]time.Duration) (witnesses []cluster.Process) {
 	for h := range inTouch {
 		voter := layout.VoterAt(h)
 		served := slices.ContainsFunc(gateways, func(g cluster.Process) bool { return g.Place() == voter.Place() })
@@ -89,7 +90,7 @@ func linkStateOf(layout *cluster.Cluster, readings map[cluster.Process]bandwidth
 	var sites, slow, freeOut, freeIn quorum.HostSet
 	for peer, r := range readings {
 		h := layout.HostOf(peer.Place())
-		if h == 0 || peer.Role() == cluster.RoleWitness { // see standIns
+		if h == 0 || peer.Role() == cluster.RoleWitness { // see probeTargets
 			continue
 		}
 		if peer.Role() == cluster.RoleGateway {
@@ -163,4 +164,19 @@ func (d *demand) add(released uint64, readings map[cluster.Process]bandwidth.Rea
 		}
 	}
 	return protocol.Demand{Log: d.log.Add(released, now), Requests: d.requests.Add(requests, now), Replies: d.replies.Add(replies, now)}
+}
+
+// noteLinksEvery is how often the routes learn which copies are near.
+const noteLinksEvery = 250 * time.Millisecond
+
+func (s *Server) noteLinks() error {
+	var trips map[quorum.Host]time.Duration
+	s.voter.between(func() { trips = s.voter.node.RoundTrips() })
+	for host, trip := range trips {
+		if trip > 0 {
+			limited := s.links.Load().Capacity[host] != protocol.Capacity{}
+			s.stores.SetLink(s.layout.Current().VoterAt(host).Place(), copies.Link{RoundTrip: trip, Limited: limited})
+		}
+	}
+	return nil
 }

@@ -11,7 +11,7 @@ import (
 // Listing a batch and looking up its records takes about as long as running it. All the batches of a gateway come on
 // one connection, whose goroutine would so limit that gateway to about 500,000 writes a second: see journal/write-ceiling.md.
 const (
-	// listedAtOnce is how many batches of one gateway may be listed side by side.
+	// listedAtOnce is how many batches of one gateway may be listed side by side. Four at that pace are more than the executor can run.
 	listedAtOnce = 4
 	// manyCommands make a batch worth a hand-off to another goroutine. While the executor is busy, a third as many do.
 	manyCommands = 96
@@ -27,7 +27,7 @@ func (s *Server) onBatch(from cluster.Process, batch *wire.Batch, frameBytes int
 	list := func() input {
 		listed := sequencer.List(batch, s.layout.Current().HashSecret)
 		size := max(frameBytes, listed.LeastSize())
-		listed.LookUp(s.memory, r.term, s.stores.routes.Load().Refused)
+		listed.LookUp(s.memory, r.term, s.stores.Routes().Refused)
 		return input{from: from, message: listed, size: size}
 	}
 	if !batch.Heavy { // heavy batches have a connection and a stream of their own

@@ -20,7 +20,7 @@ func (s *Server) offerClock() time.Duration { return s.offerOrigin + s.clock.Mon
 
 func (s *Server) onAskOffer(from cluster.Process, ask *wire.AskOffer) {
 	offer := &wire.Offer{Sent: ask.Sent, Clock: s.offerClock()}
-	if s.superseded() == "" && s.stores.routes.Load().Uncovered.Len() == 0 {
+	if s.superseded() == "" && s.stores.Routes().Uncovered.Len() == 0 {
 		progress, _ := s.voter.watch()
 		offer.Released = progress.released.Index
 	}
@@ -30,7 +30,7 @@ func (s *Server) onAskOffer(from cluster.Process, ask *wire.AskOffer) {
 // onLocalRead names one position, and has the stores answer as of it. It never waits. If the gateway
 // needs an entry that this log does not yet know to be released, the stores wait until they are fed it.
 func (s *Server) onLocalRead(from cluster.Process, read *wire.Read) {
-	routes := s.stores.routes.Load()
+	routes := s.stores.Routes()
 	at, err := s.localPosition(read, routes)
 	if err != nil {
 		send(s.net, from, transport.Reads, &wire.Fetched{ID: read.ID, Failure: fmt.Sprintf("%s: %v", s.self, err)})

@@ -83,7 +83,7 @@ func (b *bank) leader() (leader *Server) {
 func (b *bank) awaitWarm() {
 	b.t.Helper()
 	for name, log := range b.logs {
-		b.await(string(name)+" is warm", func() bool { return log.memory.status().Warmth() == 1 })
+		b.await(string(name)+" is warm", func() bool { return log.memory.Status().Warmth() == 1 })
 	}
 }
 
@@ -98,7 +98,7 @@ func (b *bank) requireNoMismatch() {
 	b.t.Helper()
 	time.Sleep(time.Second)
 	for _, log := range b.logs {
-		if log.memory.status().Mismatches > 0 {
+		if log.memory.Status().Mismatches > 0 {
 			b.t.Fatalf("%s reports %v", log.self, log.events.list())
 		}
 	}
@@ -116,12 +116,12 @@ func testANewLeaderPaysWithoutAskingAStore(t *testing.T) {
 	b.stop(b.leader().self)
 	leader := b.leader()
 	time.Sleep(time.Second)
-	before := leader.memory.status()
+	before := leader.memory.Status()
 	b.expect("TRANSFER t alice bob 30", 70)
 	b.expect("CAPTURE h", 20)
 	b.expect("TRANSFER u alice nobody 1", "NOACCOUNT")
 	b.requireNoMismatch()
-	if after := leader.memory.status(); after.Misses > before.Misses || after.Hits < before.Hits+7 || after.Checked < before.Checked+7 {
+	if after := leader.memory.Status(); after.Misses > before.Misses || after.Hits < before.Hits+7 || after.Checked < before.Checked+7 {
 		t.Fatalf("the leader's memory went from %+v to %+v", before, after)
 	}
 }
@@ -138,11 +138,11 @@ func testAColdLogLeadsByFetchingAndThenLoads(t *testing.T) {
 	b.restartLogs()
 	b.expect("TRANSFER t1 a1 shop 10", 90)
 	b.expect("TRANSFER cold a2 shop 10", 80)
-	if warmth := b.leader().memory.status().Warmth(); warmth == 1 {
+	if warmth := b.leader().memory.Status().Warmth(); warmth == 1 {
 		t.Fatal("the log was to lead before it was warm")
 	}
 	b.awaitWarm()
-	if m := b.leader().memory.status(); m.Accounts != accounts+1 || m.IDs < accounts {
+	if m := b.leader().memory.Status(); m.Accounts != accounts+1 || m.IDs < accounts {
 		t.Fatalf("the log has loaded %+v", m)
 	}
 	for i, reply := range b.batch(numbered(accounts, "TRANSFER t%d a%[1]d shop 10")...)[1:] {
@@ -187,11 +187,11 @@ func testWhatALeaderNeverReleasedIsNotInItsMemory(t *testing.T) {
 		return leader == old
 	})
 	time.Sleep(time.Second)
-	before := old.memory.status()
+	before := old.memory.Status()
 	b.expect("TRANSFER v ghost bob 1", "NOACCOUNT")
 	b.expect("TRANSFER t alice bob 90", 9)
 	b.requireNoMismatch()
-	if after := old.memory.status(); after.Misses > before.Misses {
+	if after := old.memory.Status(); after.Misses > before.Misses {
 		t.Fatalf("the answers did not all come from its memory: %+v", after)
 	}
 }
@@ -213,7 +213,7 @@ func testAccountsThatDoNotFitAreFetched(t *testing.T) {
 	}
 	b.expect("TRANSFER u nobody shop 1", "NOACCOUNT")
 	b.requireNoMismatch()
-	if m := b.leader().memory.status(); !m.Full || m.Bytes > m.Limit || m.Accounts > accounts/2 || m.Hits < accounts/4 || m.Misses < accounts/2 {
+	if m := b.leader().memory.Status(); !m.Full || m.Bytes > m.Limit || m.Accounts > accounts/2 || m.Hits < accounts/4 || m.Misses < accounts/2 {
 		t.Fatalf("the log's memory is %+v", m)
 	}
 }
@@ -246,12 +246,12 @@ func TestAWrongMemoryRaisesTheAlarmAndIsLoadedAgain(t *testing.T) {
 				plantAmnesia(log)
 				b.stream, b.batches = b.register(2), 0 // the old one is forgotten too
 				provoke(b)
-				if time.Sleep(time.Second); log.memory.status().Mismatches == 0 {
-					t.Fatalf("there is no alarm: %+v", log.memory.status())
+				if time.Sleep(time.Second); log.memory.Status().Mismatches == 0 {
+					t.Fatalf("there is no alarm: %+v", log.memory.Status())
 				}
 				b.expect("TRANSFER u alice bob 30", 70)
 				b.awaitWarm()
-				if m := log.memory.status(); m.Accounts != 2 {
+				if m := log.memory.Status(); m.Accounts != 2 {
 					t.Fatalf("the log has loaded %+v", m)
 				}
 			})
@@ -294,7 +294,7 @@ func testASiteCountsAsColdOnlyWhileItsLogLoads(t *testing.T) {
 	b.restartLogs()
 	b.await("the site counts as cold, though its stores are warm", func() bool { return !isWarm() })
 	b.await("the site counts as warm again", isWarm)
-	if status := b.leader().memory.status(); status.AccountPartitions < cluster.Partitions || status.IDPartitions < cluster.Partitions {
+	if status := b.leader().memory.Status(); status.AccountPartitions < cluster.Partitions || status.IDPartitions < cluster.Partitions {
 		t.Errorf("the site counts as warm with %+v", status)
 	}
 }

@@ -48,7 +48,7 @@ func (r *rig) expectChange(change planner.Change, refusal string) {
 	r.await("the leader has decided", func() bool {
 		for _, log := range r.logs {
 			var changed logapi.Changed
-			if changed, err = log.changeLayout(r.t.Context(), change); err != nil || changed.Layout != nil {
+			if changed, err = log.requests.ChangeLayout(r.t.Context(), change); err != nil || changed.Layout != nil {
 				return true
 			}
 		}
@@ -123,12 +123,12 @@ func TestACopyWithoutRoomIsNoSpare(t *testing.T) {
 
 		chi.full.Store(true)
 		leader := r.awaitCanLose(0)
-		if err := leader.drain(t.Context(), r.cluster.HostOf("ash")); err == nil || !strings.Contains(err.Error(), "nearly full") {
+		if err := leader.requests.Drain(t.Context(), r.cluster.HostOf("ash")); err == nil || !strings.Contains(err.Error(), "nearly full") {
 			t.Fatalf("draining ash: %v", err)
 		}
 		r.expectChange(planner.Change{Retire: "ash"}, "nearly full")
 		r.expectChange(readdress("ash/store-0"), "nearly full")
-		if err := leader.drain(t.Context(), r.cluster.HostOf("chi")); err != nil {
+		if err := leader.requests.Drain(t.Context(), r.cluster.HostOf("chi")); err != nil {
 			t.Fatalf("draining chi: %v", err)
 		}
 	})
@@ -170,13 +170,13 @@ func TestOnlyWhatReliesOnAMovedStoreWaitsOrIsRefused(t *testing.T) {
 		if status := leader.Status(); status.CanLose() != 0 {
 			t.Errorf("status still counts on the moved store: the downfall is %v", status.Downfall)
 		}
-		if changed, err := leader.changeLayout(t.Context(), readdress(cluster.StoreAt(other, 1))); changed.Layout == nil {
+		if changed, err := leader.requests.ChangeLayout(t.Context(), readdress(cluster.StoreAt(other, 1))); changed.Layout == nil {
 			t.Errorf("a harmless second move gets %+v, %v", changed, err)
 		}
-		if changed, err := leader.changeLayout(t.Context(), planner.Change{Retire: leader.site}); changed.NotNow == "" {
+		if changed, err := leader.requests.ChangeLayout(t.Context(), planner.Change{Retire: leader.site}); changed.NotNow == "" {
 			t.Errorf("retiring the only whole site does not wait: %v", err)
 		}
-		if err := leader.drain(t.Context(), r.cluster.HostOf(leader.site)); err == nil || !strings.Contains(err.Error(), "whole copy") {
+		if err := leader.requests.Drain(t.Context(), r.cluster.HostOf(leader.site)); err == nil || !strings.Contains(err.Error(), "whole copy") {
 			t.Errorf("draining the only whole site: %v", err)
 		}
 	})
@@ -207,7 +207,7 @@ func TestRetiringTheLastLiveWitnessLeavesAQuorum(t *testing.T) {
 		den := &cluster.Entry{Name: "den", Gateways: []cluster.Gateway{{Endpoint: at("127.0.0.4"), Client: "127.0.0.4:3"}}, Witness: at("127.0.0.5")}
 		r.expectChange(planner.Change{AddEntry: den}, "")
 		r.stop("nyc/gateway")
-		r.await("no gateway is in touch", func() bool { return len(leader.inService().Gateways) == 0 })
+		r.await("no gateway is in touch", func() bool { return len(leader.requests.InService().Gateways) == 0 })
 		r.expectChange(planner.Change{Retire: "nyc"}, "")
 		r.await("nyc has left", func() bool { return !leader.layout.Current().Has("nyc/witness") })
 		r.stop("nyc/witness")
@@ -220,7 +220,7 @@ func TestADrainedLogIsNotReaddressedWhileItsStoresHaveTheOnlyCopy(t *testing.T) 
 		t.Run(string(lost), simtest.Subtest(func(t *testing.T) {
 			r := newRig(t, 1<<30, "ash", "chi")
 			r.startWithGateway()
-			if err := r.awaitCanLose(1).drain(t.Context(), r.cluster.HostOf("chi")); err != nil {
+			if err := r.awaitCanLose(1).requests.Drain(t.Context(), r.cluster.HostOf("chi")); err != nil {
 				t.Fatal(err)
 			}
 			r.awaitLeaderWhose("only ash votes", func(s logapi.Status) bool { return slices.Equal(s.Voters, []string{"ash"}) })

@@ -120,7 +120,7 @@ func recoverLog(cfg process.Config, events *eventLog) (*wal.Log, error) {
 	if _, used := log.State(); !used {
 		events.add("empty disk", "starting on an empty log; this site will vote once a leader has brought it up to date")
 		if err := log.Append([]protocol.Write{voting.Blank(votingConfig(cfg).Host, rand.Uint64())}); err != nil {
-			return nil, errors.Join(diskError("write", err), log.Close())
+			return nil, errors.Join(wal.StopError("write", err), log.Close())
 		}
 	}
 	return log, nil

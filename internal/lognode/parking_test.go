@@ -28,7 +28,7 @@ func testAtTheLastSiteAPaymentDoesNotWaitForASilentStore(t *testing.T) {
 
 	const silent = cluster.Process("ash/store-0")
 	cold := "n"
-	for log.stores.routes.Load().StoreOfKey(fmt.Appendf(nil, "%c%s", engine.NamespaceKey, cold)) != silent {
+	for log.stores.Routes().StoreOfKey(fmt.Appendf(nil, "%c%s", engine.NamespaceKey, cold)) != silent {
 		cold += "n"
 	}
 	r.stop(silent)

@@ -17,8 +17,8 @@ const (
 	// memory, so it counts once more for each postingsPerQuery that it may have. Together they take about 1 GB at worst.
 	maxPostingQueries = 4096
 	postingsPerQuery  = 100
-	// postingStepPatience is how long a store may take over one step. By then the routes have passed over a store that has failed.
-	postingStepPatience = 2 * time.Second
+	// postingStepTimeout is how long a store may take over one step. By then the routes have passed over a store that has failed.
+	postingStepTimeout = 2 * time.Second
 )
 
 // readPostings answers a query as of the position in a Fetch that is addressed to the gateway. It does not wait for the stores.
@@ -79,7 +79,7 @@ func (p postingStores) Forward(step *wire.PostingStep) error {
 }
 
 func (p postingStores) Ask(steps []*wire.PostingStep) ([]*wire.Fetched, error) {
-	questions := &p.server.memory.questions
+	questions := &p.server.questions
 	pending := make([]<-chan any, len(steps))
 	for i, step := range steps {
 		store, err := p.storeFor(step)
@@ -88,11 +88,11 @@ func (p postingStores) Ask(steps []*wire.PostingStep) ([]*wire.Fetched, error) {
 		}
 		f := p.fetch
 		f.ReplyTo, f.Postings = "", step
-		f.ID, pending[i] = questions.open(store)
-		defer questions.close(f.ID)
+		f.ID, pending[i] = questions.Open(store)
+		defer questions.Close(f.ID)
 		p.server.sendFetch(store, &f)
 	}
-	timeout := time.NewTimer(postingStepPatience)
+	timeout := time.NewTimer(postingStepTimeout)
 	defer timeout.Stop()
 	answers := make([]*wire.Fetched, len(steps))
 	for i := range steps {

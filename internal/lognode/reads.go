@@ -26,7 +26,7 @@ func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 		}
 		present := now.PresentFor(arrival)
 		if err == nil && at.Term == read.Term && present != 0 {
-			routes := s.stores.routes.Load()
+			routes := s.stores.Routes()
 			if routes.Refuses(read) {
 				return // the gateway asks again without those commands, once it has the layout that says so
 			}
@@ -56,7 +56,7 @@ func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 // onCancel passes a gateway's word on to every store that the read may have gone to.
 func (s *Server) onCancel(from cluster.Process, cancel *wire.Cancel) {
 	cancel.Asker = from
-	stores := slices.Concat(s.layout.Current().Stores(s.site), s.stores.routes.Load().Readers())
+	stores := slices.Concat(s.layout.Current().Stores(s.site), s.stores.Routes().Readers())
 	slices.Sort(stores)
 	for _, store := range slices.Compact(stores) {
 		send(s.net, store, transport.Reads, cancel)

@@ -62,7 +62,7 @@ func (s *Server) sendFetch(to cluster.Process, f *wire.Fetch) {
 	if f.ReplyTo != "" && to.Place() != s.site && s.audience.deaf(f.ReplyTo, s.layout.Current().HostOf(to.Place())) {
 		f = s.relay.ask(f)
 	}
-	if len(s.stores.routes.Load().Stores) > fewStores || s.executorIsBusy() {
+	if len(s.stores.Routes().Stores) > fewStores || s.executorIsBusy() {
 		s.net.SendInBackground(to, transport.Reads.Or(f.Heavy), wire.Encode(f))
 	} else {
 		send(s.net, to, transport.Reads.Or(f.Heavy), f)

@@ -2,9 +2,10 @@ package lognode
 
 import (
 	"fmt"
-	"holdout/internal/voting/quorum"
 	"testing"
 	"time"
+
+	"holdout/internal/voting/quorum"
 
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"

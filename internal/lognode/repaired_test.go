@@ -17,6 +17,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
+	"holdout/internal/lognode/feed"
 	"holdout/internal/logpos"
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
@@ -62,7 +63,7 @@ func (r *rig) scrubAll() scrubapi.Pass {
 	released := scrubWorld{leader}.Released()
 	for store := range r.cluster.AllStores() {
 		r.await(fmt.Sprint(store, " serves"), func() bool {
-			report := leader.stores.living()[store]
+			report := leader.stores.Living()[store]
 			return report.Serving && report.Applied.Index > released
 		})
 	}
@@ -102,14 +103,14 @@ func putBackImage(t *testing.T, candidate func(n int) engine.Effect, absent ...c
 	})
 	t.Logf("the first pass found %d differences", pass.Differing)
 
-	before, _ := r.logs["dal/log"].stores.last(spoiled)
+	before, _ := r.logs["dal/log"].stores.Last(spoiled)
 	r.stop(append(absent, spoiled)...)
 	check(os.RemoveAll(folder))
 	check(os.Rename(image, folder))
 	r.start(spoiled)
 	if len(absent) > 0 {
 		r.await("it has replayed its log", func() bool {
-			report, _ := r.logs["dal/log"].stores.last(spoiled)
+			report, _ := r.logs["dal/log"].stores.Last(spoiled)
 			return report.Start != before.Start && report.Serving && report.Applied.Index >= before.Applied.Index
 		})
 		r.start(absent...)
@@ -154,7 +155,7 @@ func TestARepairedStoreReplaysItsWholeLogWithoutAPeer(t *testing.T) {
 		r.start(r.cluster.Processes()...)
 		stream := r.register(1)
 		const valueBytes = 64 << 10
-		for n := range uint64((feedWindow + 2) * maxApplyBytes / valueBytes) { // so that the store reports in mid-replay
+		for n := range uint64((feed.Window + 2) * feed.MaxApplyBytes / valueBytes) { // so that the store reports in mid-replay
 			r.write(stream, n+1, fmt.Sprintf("SET a %0*d", valueBytes, n))
 		}
 		r.scrubAll()
@@ -170,53 +171,16 @@ func TestARepairedStoreReplaysItsWholeLogWithoutAPeer(t *testing.T) {
 			repair = store.Repaired.Index
 			return repair != 0
 		})
-		before, _ := log.stores.last(repaired)
+		before, _ := log.stores.Last(repaired)
 
 		r.stop("ash/store-0", "chi/store-0", repaired)
 		check(os.RemoveAll(r.config(repaired).Dir))
 		r.start(repaired)
 		r.await("it has replayed its log", func() bool {
-			report, _ := log.stores.last(repaired)
+			report, _ := log.stores.Last(repaired)
 			return report.Start != before.Start && report.Serving && report.Applied.Index >= repair
 		})
 	})
-}
-
-func TestOnlyARepairInTheLogsOwnHistoryKeepsAStoreFromBeingFed(t *testing.T) {
-	for name, c := range map[string]struct {
-		repaired logpos.Position
-		fed      bool
-	}{
-		"after the store's position": {position(4), false},
-		"at the store's position":    {position(3), true},
-		"of another history":         {logpos.Position{Term: 2, Index: 4, Mark: 7}, true},
-		"beyond the log":             {position(40), true},
-	} {
-		f := newFeed(makeLog(t, genesis, "dddd"), position(3))
-		f.repaired, f.report.Needs = c.repaired, 3
-		if apply := must(f.next(feedKeepAlive, 5)); (len(apply.Entries) > 0) != c.fed || (apply.Base <= 3) != c.fed {
-			t.Errorf("with a repair %s, it is sent %+v", name, apply)
-		}
-	}
-}
-
-func TestAReplayIsFedOnlyIfItBeganAfterTheLastRepair(t *testing.T) {
-	for name, c := range map[string]struct {
-		applied       logpos.Position
-		begunAfter    logpos.Index
-		fed, stranded bool
-	}{
-		"empty, and unaware of the repair": {},
-		"empty":                            {begunAfter: 4, fed: true},
-		"restarted in mid-replay":          {applied: position(3), begunAfter: 4, fed: true},
-		"an image from between repairs":    {applied: position(3), begunAfter: 2, stranded: true},
-	} {
-		f := newFeed(makeLog(t, genesis, "dddd"), c.applied)
-		f.repaired, f.report.BegunAfter, f.report.Needs = position(4), c.begunAfter, c.applied.Index
-		if apply := must(f.next(feedKeepAlive, 5)); (len(apply.Entries) > 0) != c.fed || (apply.Base > 1) != c.stranded {
-			t.Errorf("a store that is %s is sent %+v", name, apply)
-		}
-	}
 }
 
 // The store's disk is as a replay would leave it on its way to the repair, and has then lost its tables.
@@ -237,7 +201,7 @@ func TestARepairedStoreThatIsDamagedInMidReplayBeginsAgainWithoutAPeer(t *testin
 		log := r.logs["dal/log"]
 		r.await("the repair is recorded", func() bool { return log.layout.Current().LastRepair(repaired).Index != 0 })
 		repair := log.layout.Current().LastRepair(repaired).Index
-		before, _ := log.stores.last(repaired)
+		before, _ := log.stores.Last(repaired)
 
 		r.stop("ash/store-0", "chi/store-0", repaired)
 		check(os.RemoveAll(folder))
@@ -251,7 +215,7 @@ func TestARepairedStoreThatIsDamagedInMidReplayBeginsAgainWithoutAPeer(t *testin
 		check(os.RemoveAll(filepath.Join(d.Dir.Current(), storedir.CheckpointsDir)))
 		r.start(repaired)
 		r.await("it has replayed its log", func() bool {
-			report, _ := log.stores.last(repaired)
+			report, _ := log.stores.Last(repaired)
 			return report.Start != before.Start && report.Serving && report.Applied.Index >= repair
 		})
 	})
@@ -269,7 +233,7 @@ func TestADecisionBarsAWrongCopyThatALiveStoreKeepsOnlyInACheckpoint(t *testing.
 
 		r.await("dal is to keep one copy", func() bool {
 			for _, log := range r.logs {
-				if changed, _ := log.changeLayout(t.Context(), planner.Change{Site: "dal", Copies: 1}); changed.Layout != nil {
+				if changed, _ := log.requests.ChangeLayout(t.Context(), planner.Change{Site: "dal", Copies: 1}); changed.Layout != nil {
 					return true
 				}
 			}
@@ -282,7 +246,7 @@ func TestADecisionBarsAWrongCopyThatALiveStoreKeepsOnlyInACheckpoint(t *testing.
 		})
 		r.stop(neighbour)
 		r.await("it has done so", func() bool {
-			report, _ := log.stores.last(dropper)
+			report, _ := log.stores.Last(dropper)
 			return !report.Feed.Has(p)
 		})
 

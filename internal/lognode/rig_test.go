@@ -12,6 +12,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logclock"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/net/transport"
 	"holdout/internal/process"
@@ -72,7 +73,7 @@ func newRigWith(t testing.TB, configure func(*cluster.Cluster), sites ...string)
 		}
 		m := must(wire.Decode(frame))
 		if ask, ok := m.(*wire.AskTime); ok {
-			send(r.gateway, from, transport.Control, &wire.TellTime{AskTime: *ask, Wall: engine.TimeOf(time.Now())})
+			send(r.gateway, from, transport.Control, &wire.TellTime{AskTime: *ask, Wall: logclock.TimeOf(time.Now())})
 			return
 		}
 		select {

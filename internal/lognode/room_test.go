@@ -32,13 +32,13 @@ func testWritesAreRefusedOnlyWhileNoCopyHasRoom(t *testing.T) {
 		return func() bool { return holds(r.logs["ash/log"]) && holds(r.logs["chi/log"]) }
 	}
 	r.await("all stores serve", everyLog(func(s *Server) bool {
-		_, ash := s.stores.site("ash")
-		_, chi := s.stores.site("chi")
+		_, ash := s.stores.Site("ash")
+		_, chi := s.stores.Site("chi")
 		return ash && chi
 	}))
 
 	ash.full.Store(true)
-	r.await("the logs know", everyLog(func(s *Server) bool { report, _ := s.stores.last("ash/store-0"); return report.ShortOfSpace() }))
+	r.await("the logs know", everyLog(func(s *Server) bool { report, _ := s.stores.Last("ash/store-0"); return report.ShortOfSpace() }))
 	r.await("one full disk stops no write", func() bool { return do("MSET a 1 b 2").Kind != engine.KindError })
 
 	chi.full.Store(true)

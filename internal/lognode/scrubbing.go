@@ -8,7 +8,7 @@ import (
 
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/cluster/planner"
+	"holdout/internal/lognode/operator"
 	"holdout/internal/lognode/scrub"
 	"holdout/internal/logpos"
 	"holdout/internal/net/transport"
@@ -60,7 +60,7 @@ func (w scrubWorld) Released() logpos.Index {
 }
 
 func (w scrubWorld) Copies() map[cluster.Process]scrub.Copy {
-	c, living := w.layout.Current(), w.stores.living()
+	c, living := w.layout.Current(), w.stores.Living()
 	copies := map[cluster.Process]scrub.Copy{}
 	for _, site := range c.Sites {
 		for _, store := range c.Stores(site.Name) {
@@ -96,26 +96,15 @@ func (w scrubWorld) Rulings() map[cluster.Partition]cluster.Ruling {
 func (w scrubWorld) Record(ctx context.Context, revisions []cluster.Revision) error {
 	r := w.leadership.Load()
 	if r == nil {
-		return errDeposed
+		return operator.ErrDeposed
 	}
 	w.noteRepairs(revisions)
-	asked := request{planner.Change{Revisions: revisions}, make(chan outcome, 1)}
-	select {
-	case r.changes <- asked:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	select {
-	case o := <-asked.outcome:
-		return o.err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return r.layouts.Revise(ctx, revisions)
 }
 
 // noteRepairs has the revisions record how far each store that they clear has flushed. See cluster.Store.Repaired.
 func (w scrubWorld) noteRepairs(revisions []cluster.Revision) {
-	living := w.stores.living()
+	living := w.stores.Living()
 	for i, r := range revisions {
 		revisions[i].Repaired = map[cluster.Process]logpos.Position{}
 		for _, store := range r.Cleared() {

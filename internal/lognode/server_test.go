@@ -2,7 +2,6 @@ package lognode
 
 import (
 	"fmt"
-	"holdout/internal/logpos"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,10 +11,12 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
+	"holdout/internal/engine/logclock"
 	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lognode/copies"
+	"holdout/internal/lognode/feed"
+	"holdout/internal/logpos"
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/storedir"
 	"holdout/internal/wire"
@@ -116,13 +117,13 @@ func TestNewLeaderVouchesOnlyAtItsOwnTime(t *testing.T) {
 	r.start(r.cluster.Processes()...)
 	r.register(1)
 	r.stop("chi/log")
-	stopped := engine.TimeOf(time.Now())
+	stopped := logclock.TimeOf(time.Now())
 
 	r.start("chi/log")
 	log := r.logs["chi/log"]
 	for deadline := time.Now().Add(patience); ; { // no sleep: the moment to catch is one sync long
 		if at, err := log.voter.vouchForRead(); err == nil {
-			if e := must(decodeEntry(must(log.log.Entries(at.Index, at.Index+1, 0))[0])); e.Time == 0 && at == log.voter.last() {
+			if e := must(feed.DecodeEntry(must(log.log.Entries(at.Index, at.Index+1, 0))[0])); e.Time == 0 && at == log.voter.last() {
 				t.Fatalf("it vouched for %v, whose time is from before the restart", at)
 			}
 			break
@@ -172,7 +173,7 @@ func testAStoresRedoLogGoesBackToAStalledNeighbourWhileThreeSitesVote(t *testing
 		}
 	}
 	stalledAt := func() logpos.Index {
-		report, _ := r.logs["dal/log"].stores.last("dal/store-1")
+		report, _ := r.logs["dal/log"].stores.Last("dal/store-1")
 		return report.Applied.Index
 	}
 	// A redo file is named after the index that it follows.

@@ -7,6 +7,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
 	"holdout/internal/voting"
+	"holdout/internal/voting/policy"
 	"holdout/internal/voting/quorum"
 )
 
@@ -40,7 +41,7 @@ func (s *Server) Unconfirmed() logapi.Status { return s.describe(s.voter.status(
 
 func (s *Server) describe(core voting.Status) logapi.Status {
 	layout, standing := s.layout.Current(), s.standing()
-	refusal := cmp.Or(s.whyDiskFull(), core.Refusal, standing.Refusal, whyShortOfSpace(s.stores.routes.Load()))
+	refusal := cmp.Or(s.whyDiskFull(), core.Refusal, standing.Refusal, whyShortOfSpace(s.stores.Routes()))
 	if why := s.superseded(); why != "" && core.Refusal != "" {
 		refusal = why + "; " + refusal
 	}
@@ -53,7 +54,7 @@ func (s *Server) describe(core voting.Status) logapi.Status {
 		Panel:      placesOf(layout, core.Panel),
 		Writable:   standing.Leading && refusal == "",
 		Refusal:    refusal,
-		Memory:     s.memory.status(),
+		Memory:     s.memory.Status(),
 		Backup:     s.backupStatus(),
 		Meters:     s.meters.status(),
 		Starvation: s.starved(),
@@ -61,11 +62,11 @@ func (s *Server) describe(core voting.Status) logapi.Status {
 		Base:       s.log.Base().Index,
 		LogBytes:   s.log.Bytes(),
 		Room:       s.room.Load().Room,
-		Writes:     s.stores.furthest().Writes,
+		Writes:     s.stores.Furthest().Writes,
 		Sites:      map[string]logapi.SiteStatus{},
 		Layout:     layout.Version,
-		Moves:      planner.Moves(layout, s.stores.living()),
-		Outages:    planner.Outages(layout, s.facts()),
+		Moves:      planner.Moves(layout, s.stores.Living()),
+		Outages:    planner.Outages(layout, s.requests.Facts()),
 		Events:     s.events.list(),
 		History:    s.milestones(shownMilestones),
 	}
@@ -86,13 +87,13 @@ func (s *Server) describe(core voting.Status) logapi.Status {
 }
 
 func (s *Server) siteStatus(layout *cluster.Cluster, name string, core voting.SiteStatus, writes uint64) logapi.SiteStatus {
-	slowest, whole := s.stores.site(name)
+	slowest, whole := s.stores.Site(name)
 	site := logapi.SiteStatus{
 		InTouch: core.InTouch, Match: core.Match, Problem: core.Problem,
 		Whole: whole, Writes: slowest.Writes, Stores: map[cluster.Process]logapi.StoreStatus{},
 	}
 	for _, store := range layout.Stores(name) {
-		r, inTouch := s.stores.last(store)
+		r, inTouch := s.stores.Last(store)
 		site.Stores[store] = logapi.StoreStatus{InTouch: inTouch, Serving: r.Serving, Applied: r.Applied.Index, Flushed: r.Flushed, Writes: r.Writes,
 			ShortOfSpace: inTouch && r.ShortOfSpace(), Foreign: s.whyForeign(r.Applied)}
 	}
@@ -106,4 +107,27 @@ func placesOf(layout *cluster.Cluster, hosts quorum.HostSet) []string {
 		names = append(names, layout.VoterAt(h).Place())
 	}
 	return names
+}
+
+// lookAround fills in what a status says of links and of redundancy.
+func (s *Server) lookAround(status *logapi.Status) {
+	outlook, roundTrips := s.voter.surroundings()
+	status.RoundTrips = map[string]float64{}
+	for h, trip := range roundTrips {
+		status.RoundTrips[s.layout.Current().VoterAt(h).Place()] = float64(trip.Microseconds()) / 1000
+	}
+	layout := s.layout.Current()
+	status.Standby = layout.StandsBy(s.site, status.Voters)
+	if outlook.Sites == 0 {
+		return
+	}
+	status.Outlook = logapi.Outlook{Voting: outlook, Regions: layout.RegionHosts()}
+	status.Outlook.Copies = s.requests.InServiceBy(status).WritableCopies()
+	status.Foresee(layout)
+	if len(status.Outlook.Regions) == 0 {
+		return
+	}
+	for h := range policy.SurplusWitnesses(outlook).All() {
+		status.SurplusWitnesses = append(status.SurplusWitnesses, layout.VoterAt(h).Place())
+	}
 }

@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"holdout/internal/engine"
+	"holdout/internal/lognode/feed"
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/logpos"
+	"holdout/internal/storage/wal"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/wire"
 )
@@ -30,9 +32,9 @@ func readTail(log protocol.Log, last logpos.Position, applied logpos.Index, furt
 		if protocol.IsTrimmed(err) {
 			return sequencer.Tail{}, false, nil
 		} else if err != nil {
-			return sequencer.Tail{}, false, diskError("read", err)
+			return sequencer.Tail{}, false, wal.StopError("read", err)
 		}
-		e, err := decodeEntry(entries[0])
+		e, err := feed.DecodeEntry(entries[0])
 		if err != nil {
 			return sequencer.Tail{}, false, err
 		}

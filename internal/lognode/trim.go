@@ -48,7 +48,7 @@ func (s *Server) runTrim(ctx context.Context) error {
 		s.trim(trimmable, past[turn])
 		past[turn], turn = logpos.Index(s.unwanted.Load()), (turn+1)%len(past)
 		if err := s.log.Err(); err != nil {
-			return diskError("use", err)
+			return wal.StopError("use", err)
 		}
 		return nil
 	})
@@ -58,7 +58,7 @@ func (s *Server) runTrim(ctx context.Context) error {
 func (s *Server) limits() (usual, most int64) {
 	settings := s.layout.Current().Settings
 	var headroom uint64 // the stores may share its disk, and writes stop once they are short of space
-	for store, report := range s.stores.living() {
+	for store, report := range s.stores.Living() {
 		if store.Place() == s.site {
 			headroom = max(headroom, report.Headroom())
 		}
@@ -81,8 +81,8 @@ func (s *Server) trim(trimmable, overdue logpos.Index) {
 	usual, most := s.limits()
 	wanted, forced := min(s.log.TrimPoint(usual), trimmable), min(s.log.TrimPoint(most), trimmable)
 	s.unwanted.Store(uint64(wanted))
-	needs := s.stores.needs(s.log.Base().Index)
-	living := s.stores.living()
+	needs := s.stores.Needs(s.log.Base().Index)
+	living := s.stores.Living()
 	_, useful := living[needs.Useful.For]
 	if _, needed := living[needs.Whole.For]; (useful || needed) && s.log.Room() > 0 {
 		forced = min(forced, overdue)
@@ -91,19 +91,19 @@ func (s *Server) trim(trimmable, overdue logpos.Index) {
 	withGaps := min(2*usual, (usual+most)/2)
 	despiteGaps := s.log.TrimPoint(withGaps)
 	var room diskRoom
-	s.voter.between(func() { // so that no seat is won between the question and the trim
-		unseated := s.voter.node.Unseated()
+	s.voter.between(func() { // so that no vote is gained between the question and the trim
+		nonVoter := s.voter.node.Unseated()
 		a := s.archiver.Load()
 		if a != nil {
-			wanted = min(wanted, max(a.Spares(unseated), despiteGaps))
+			wanted = min(wanted, max(a.Spares(nonVoter), despiteGaps))
 		}
-		upTo, heldBy := needs.Trim(wanted, forced, unseated)
+		upTo, heldBy := needs.Trim(wanted, forced, nonVoter)
 		if a == nil || !a.HoldsDropped(s.log.Bytes() <= withGaps && s.log.BytesSinceReset() <= wal.MostBytesSinceReset) { // any trim takes the files of those first
 			s.log.Trim(upTo)
 		}
 		room.KeptFor, room.Full = heldBy.For, forced > max(needs.Whole.After, s.log.Base().Index)
 		room.Spare = heldBy.For != "" && needs.Whole.After >= wanted
-		s.voter.noRoom.Store(room.Full && unseated)
+		s.voter.noRoom.Store(room.Full && nonVoter)
 	})
 	s.noteRoom(room, usual, most)
 }
@@ -117,7 +117,7 @@ func (s *Server) noteRoom(room diskRoom, usual, most int64) {
 	} else {
 		room.Bytes = max(0, most-bytes)
 	}
-	if report, inTouch := s.stores.last(room.KeptFor); inTouch && report.Serving && !room.Full && bytes < usual*3/2 {
+	if report, inTouch := s.stores.Last(room.KeptFor); inTouch && report.Serving && !room.Full && bytes < usual*3/2 {
 		room.KeptFor = ""
 	}
 	room.keptSince, room.keptFrom = now, bytes

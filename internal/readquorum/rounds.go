@@ -33,8 +33,8 @@ const (
 	fullGap   = (fullEvery + 1) * sched.LongestGap
 	// AskAgain is how often a caller that waits for a round should start another.
 	AskAgain = 50 * time.Millisecond
-	// statusPatience is less than the second for which an operator's tools wait.
-	statusPatience = 750 * time.Millisecond
+	// statusTimeout is less than the second for which an operator's tools wait.
+	statusTimeout = 750 * time.Millisecond
 )
 
 // Sender is a transport.Network.
@@ -204,7 +204,7 @@ func (r *Rounds) Confirmed(term logpos.Term) (round uint64) {
 }
 
 // Await confirms term with a new round, for a status that must not take the
-// leader's word. It gives up after statusPatience, or once wanted reports false.
+// leader's word. It gives up after statusTimeout, or once wanted reports false.
 func (r *Rounds) Await(term logpos.Term, wanted func() bool) (confirmed bool) {
 	round, again := r.Next(term), time.NewTicker(AskAgain)
 	defer again.Stop()
@@ -216,7 +216,7 @@ func (r *Rounds) Await(term logpos.Term, wanted func() bool) (confirmed bool) {
 		select {
 		case <-advanced:
 		case <-again.C:
-			if !wanted() || time.Since(began) >= statusPatience {
+			if !wanted() || time.Since(began) >= statusTimeout {
 				return false
 			}
 			r.Next(term)

@@ -3,7 +3,7 @@ package script
 import lua "github.com/yuin/gopher-lua"
 
 // The words of the interpreter's errors are not those of Redis's, which name variables as only its compiler knows them.
-// So a script that catches one gets a stand-in, which it may test, pass on and raise again. To look at the words ends the script.
+// So a script that catches one gets a placeholder, which it may test, pass on and raise again. To look at the words ends the script.
 
 // throw raises an error that is just what Redis's would be.
 func (s *sandbox) throw(L *lua.LState, failure lua.LValue) {
@@ -21,7 +21,7 @@ func (s *sandbox) caught(failure lua.LValue) lua.LValue {
 	return failure
 }
 
-// unwordedError gives our own words for a stand-in.
+// unwordedError gives our own words for a placeholder.
 func unwordedError(v lua.LValue) (text lua.LString, ok bool) {
 	if data, isData := v.(*lua.LUserData); isData {
 		text, ok = data.Value.(lua.LString)

@@ -251,7 +251,7 @@ func (r *rewriter) constructor(e *ast.TableExpr) ast.Expr {
 	return last
 }
 
-// comparison charges for the operands, and keeps the stand-in for an error from differing from its own words.
+// comparison charges for the operands, and keeps the placeholder for an error from differing from its own words.
 func (r *rewriter) comparison(e *ast.RelationalOpExpr) {
 	left, right, late := r.operands(e.Lhs, e.Rhs)
 	if e.Lhs, e.Rhs = left, right; late {

@@ -22,24 +22,24 @@ var (
 
 // parseLua gives the tree of a source, and the source as the library's scanner has read it. It panics at a mistake.
 func parseLua(source string) (chunk []ast.Stmt, spelled string) {
-	standIn := "goto"
+	placeholder := "goto"
 	if strings.Contains(source, "goto") {
-		standIn = fmt.Sprintf("goto%x", sha256.Sum256([]byte(source))) // no source holds its own hash
+		placeholder = fmt.Sprintf("goto%x", sha256.Sum256([]byte(source))) // no source holds its own hash
 	}
-	spelled = respell(source, standIn)
+	spelled = respell(source, placeholder)
 	chunk, err := parse.Parse(strings.NewReader(spelled), chunkName)
 	if err != nil {
-		panic(strings.ReplaceAll(err.Error(), standIn, "goto"))
+		panic(strings.ReplaceAll(err.Error(), placeholder, "goto"))
 	}
-	if standIn != "goto" {
-		rename(reflect.ValueOf(chunk), standIn, "goto")
+	if placeholder != "goto" {
+		rename(reflect.ValueOf(chunk), placeholder, "goto")
 	}
 	return chunk, spelled
 }
 
 // respell leaves out the short comments, replaces the name goto, and refuses an escape above 255.
-func respell(source, standIn string) string {
-	if !strings.Contains(source, `\`) && !strings.Contains(source, "--[=") && standIn == "goto" {
+func respell(source, placeholder string) string {
+	if !strings.Contains(source, `\`) && !strings.Contains(source, "--[=") && placeholder == "goto" {
 		return source
 	}
 	var spelled strings.Builder
@@ -56,7 +56,7 @@ func respell(source, standIn string) string {
 				}
 			}
 		case token == "goto":
-			token = standIn
+			token = placeholder
 		default:
 			token = " " // or the ends of two lines could be read as one
 		}

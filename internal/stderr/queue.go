@@ -84,7 +84,7 @@ func (q *queue) write(line []byte) bool {
 	return err == nil
 }
 
-func (q *queue) flush(patience time.Duration) {
+func (q *queue) flush(timeout time.Duration) {
 	q.mu.Lock()
 	drained := q.drained
 	q.mu.Unlock()
@@ -93,6 +93,6 @@ func (q *queue) flush(patience time.Duration) {
 	}
 	select {
 	case <-drained:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 	}
 }

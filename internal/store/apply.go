@@ -19,9 +19,8 @@ import (
 	"holdout/internal/wire"
 )
 
-const (
-	maxQueuedApplies = 32
-)
+// maxQueuedApplies is several times the window of the log's feed, so that its repeats and keep-alives fit too.
+const maxQueuedApplies = 32
 
 // applier is the one goroutine that applies what the log sends, and decides for which
 // partitions. Between entries it lets the repairer replace a database that the log cannot carry on from.

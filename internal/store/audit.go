@@ -7,7 +7,7 @@ import (
 
 	"holdout/internal/api/holdsums"
 	"holdout/internal/api/storeapi"
-	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 )
 
 func (s *Server) handleAudits(mux *http.ServeMux) {
@@ -42,7 +42,7 @@ func (s *Server) walkHoldBalances(ctx context.Context, share storeapi.Share, vis
 	defer v.Close()
 	for p := range share.Partitions.All() {
 		err := v.WalkAccountsAndIDs(p, func(key, value []byte) bool {
-			if account, amount := engine.HoldBalance(key, value); amount != 0 {
+			if account, amount := schema.HoldBalance(key, value); amount != 0 {
 				visit(account, amount)
 			}
 			return ctx.Err() == nil

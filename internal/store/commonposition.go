@@ -20,7 +20,7 @@ import (
 
 const (
 	commonPositionEvery = 100 * time.Millisecond
-	neighbourPatience   = 500 * time.Millisecond
+	neighbourTimeout    = 500 * time.Millisecond
 )
 
 // keepCommonPosition acts once five of the log's keep-alives are missing, which is well within the time that the
@@ -52,7 +52,7 @@ func (s *Server) neighbours() []cluster.Process {
 
 // commonState is the highest at which the stores of the own site have every partition.
 func (s *Server) commonState(ctx context.Context, d *db.DB) (db.AppliedState, bool) {
-	ctx, cancel := context.WithTimeout(ctx, neighbourPatience)
+	ctx, cancel := context.WithTimeout(ctx, neighbourTimeout)
 	defer cancel()
 	offers := []transfer.Offer{s.sender.OfferOf(d)}
 	for a := range s.peers.AskAll(ctx, s.neighbours(), 0) {
@@ -72,7 +72,7 @@ func (s *Server) commonState(ctx context.Context, d *db.DB) (db.AppliedState, bo
 
 // neighbourRanges asks the other stores of the site where their checkpoints lead.
 func (s *Server) neighbourRanges(ctx context.Context) map[cluster.Process][]storeapi.RecoverableRange {
-	ctx, cancel := context.WithTimeout(ctx, 4*neighbourPatience)
+	ctx, cancel := context.WithTimeout(ctx, 4*neighbourTimeout)
 	defer cancel()
 	all := map[cluster.Process][]storeapi.RecoverableRange{}
 	for a := range s.peers.AskAll(ctx, s.neighbours(), 0) {

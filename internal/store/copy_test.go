@@ -74,7 +74,7 @@ func testACopySaysWhenItWasMade(t *testing.T) {
 		if err != nil || !slices.Equal(got.Copied, want) {
 			t.Errorf("%s gave %+v, %v; want %v", store.self, got, err, want)
 		}
-		got, err = store.digest(t.Context(), &wire.Digest{ID: wire.DigestID(1), At: at, Partitions: db.Only(slices.Collect(source.owned().All())[0])})
+		got, err = store.digest(t.Context(), &wire.Digest{ID: 1, At: at, Partitions: db.Only(slices.Collect(source.owned().All())[0])})
 		if err != nil || !slices.Equal(got.Copied, []logpos.Index{copied}) {
 			t.Errorf("%s gave %+v, %v to a leader that asks; want %v", store.self, got, err, copied)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/store/db"
 	"holdout/internal/wire"
@@ -36,7 +37,7 @@ func testALargeValueIsNeitherSentNorReadForItsLength(t *testing.T) {
 		s.awaitFlushed(r.Add(e))
 
 		ask := wire.Fetch{Keys: [][]byte{e.Key, e.Key}, Abridge: true, Limits: []uint32{engine.MaxValueBytes - 1, engine.MaxValueBytes}}
-		if got := s.fetch(ask).Values; len(got) != 2 || engine.Omitted(e.Key, got[0]) != engine.MaxValueBytes || !bytes.Equal(got[1], e.Value) {
+		if got := s.fetch(ask).Values; len(got) != 2 || schema.Omitted(e.Key, got[0]) != engine.MaxValueBytes || !bytes.Equal(got[1], e.Value) {
 			t.Fatalf("got %.40q", got)
 		}
 		if got := s.fetch(wire.Fetch{Scan: &wire.Scan{}, Abridge: true, Heavy: true}).Values; len(got) != 1 || len(got[0]) > 100 {

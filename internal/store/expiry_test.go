@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/db"
@@ -20,7 +21,7 @@ import (
 // idEffect makes a record that the engine takes for an open hold, or for a settled id.
 func idEffect(i int, due engine.Time, open bool) engine.Effect {
 	e := engine.Effect{Key: storetest.Key(engine.NamespaceID, i), Value: []byte{0}, Due: due}
-	for engine.Urgent(e) != open {
+	for logentry.Urgent(e) != open {
 		e.Value[0]++
 	}
 	return e

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	fetchWorkers      = 8 // however few the cores, since a worker mostly waits for the disk
-	postingWorkers    = 3 // for each of the two queues
+	fetchWorkers   = 8 // however few the cores, since a worker mostly waits for the disk
+	postingWorkers = 3 // for each of the two queues
+	// These are as many as one shard of a gateway may have reads under way. More are refused at once, and their askers try again.
 	maxQueuedFetches  = 4096
 	maxWaitingFetches = 4096
 )

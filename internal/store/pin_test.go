@@ -13,6 +13,7 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/storage/backupfile"
@@ -150,7 +151,7 @@ func testABackupHasEachSettledIDOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	at, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
-	var tally engine.Tally
+	var tally schema.Tally
 	for p := range cluster.AllPartitions().All() {
 		var file closingBuffer
 		if err == nil {

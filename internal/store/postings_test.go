@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"errors"
-	"holdout/internal/logpos"
 	"math"
 	"slices"
 	"strings"
@@ -13,10 +12,12 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/lab/postinggen"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/lognode/postingquery"
+	"holdout/internal/logpos"
 	"holdout/internal/posting"
 	"holdout/internal/posting/stored"
 	"holdout/internal/storage/backupfile"
@@ -189,7 +190,7 @@ func testPostingsAreReadAsOfOnePositionBeforeAndAfterACrash(t *testing.T) {
 	for number, kept := range map[uint64]bool{first: false, stored.StripePostings: true, last: true, last + 1: false} {
 		key := posting.AppendKey(nil, number)
 		store := stores[slices.IndexFunc(stores, func(s *running) bool { return s.owned().Has(cluster.PartitionOfPosting(number)) })]
-		if answer := store.fetch(wire.Fetch{At: r.Last(), Keys: [][]byte{key}}); answer.Failure != "" || (answer.Values[0] != nil) != kept || !engine.Sound(key, answer.Values[0]) {
+		if answer := store.fetch(wire.Fetch{At: r.Last(), Keys: [][]byte{key}}); answer.Failure != "" || (answer.Values[0] != nil) != kept || !schema.Sound(key, answer.Values[0]) {
 			t.Errorf("the block of posting %d is %+v; it should be kept: %v", number, answer, kept)
 		}
 	}
@@ -278,7 +279,7 @@ func testABackupHasEachKeptPostingOnce(t *testing.T) {
 	}
 	want, kept := r.StateAt(at.Index), len(r.postings.Kept(at.Times))
 	r.pay(5, 100*time.Millisecond)
-	var tally engine.Tally
+	var tally schema.Tally
 	for p := range cluster.AllPartitions().All() {
 		var file closingBuffer
 		if err = s.export(t.Context(), storeapi.Part{Backup: 1, Partition: p}, &file); err == nil {
@@ -296,7 +297,7 @@ func testABackupHasEachKeptPostingOnce(t *testing.T) {
 		}
 	}
 	for key, value := range want {
-		if !engine.Lapsed([]byte(key), value, &at.Times) {
+		if !schema.Lapsed([]byte(key), value, &at.Times) {
 			t.Fatalf("the backup lacks %q", key)
 		}
 	}

@@ -28,8 +28,8 @@ func (s *Server) answerPreloads(ctx context.Context) {
 }
 
 func (s *Server) preload(ctx context.Context, q *wire.Preload) (*wire.Preloaded, error) {
-	for deadline := s.Clock.Monotonic() + positionPatience; ; {
-		d, err := s.databases.ServingAt(ctx, q.At, positionPatience)
+	for deadline := s.Clock.Monotonic() + positionTimeout; ; {
+		d, err := s.databases.ServingAt(ctx, q.At, positionTimeout)
 		if err == nil {
 			err = transfer.CheckNotWithheld(s.layout.Current(), s.self, q.Partitions)
 		}

@@ -11,6 +11,7 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/logpos"
@@ -124,7 +125,7 @@ func TestAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
 func testAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
 	r := newRig(t)
 	alice := storetest.Key(engine.NamespaceAccount, 0)
-	at := r.Add(engine.Effect{Key: alice, Value: engine.Rebalanced(alice, nil, -30)})
+	at := r.Add(engine.Effect{Key: alice, Value: schema.Rebalanced(alice, nil, -30)})
 	s := r.startSite("one")[0]
 	r.log("one").silent.Store(true)
 	share := storeapi.Share{At: at, Partitions: s.owned()}
@@ -199,7 +200,7 @@ func testStoresThatCrashApartWithTheirLogKeepTheTotal(t *testing.T) {
 	if end := r.recoverFrom(stores); end != opened {
 		t.Errorf("they go on from index %d, not %d", end, opened)
 	}
-	var tally engine.Tally
+	var tally schema.Tally
 	for i, s := range stores {
 		v, err := s.intact(storeapi.Share{At: db.Latest})
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/logpos"
@@ -49,7 +50,7 @@ func (l *ledger) effect(key []byte, commands ...string) engine.Effect {
 
 // counted is a record as the engine sees it at a time.
 func counted(value []byte, now engine.Uptime) []byte {
-	if at := engine.ForgetAt(value); at != 0 && at <= now {
+	if at := schema.ForgetAt(value); at != 0 && at <= now {
 		return nil
 	}
 	return value
@@ -66,7 +67,7 @@ func (l *ledger) trade(entries, each int) logpos.Index {
 				effects = append(effects, l.effect(key, "TRANSFER t a b 1"))
 			case value == nil:
 				effects = append(effects, l.effect(key, "HOLD h a b 1"))
-			case engine.ForgetAt(value) == 0:
+			case schema.ForgetAt(value) == 0:
 				effects = append(effects, l.effect(key, "HOLD h a b 1", "CAPTURE h"))
 			}
 		}
@@ -185,7 +186,7 @@ func testOnlyOpenHoldsAreInPebbleAndForgottenIDsLeaveTheDisk(t *testing.T) {
 	}
 	open := 0
 	for _, value := range l.now {
-		if engine.ForgetAt(value) == 0 {
+		if schema.ForgetAt(value) == 0 {
 			open++
 		}
 	}

@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	// reportEvery is a quarter of the silence after which the own log passes over a store.
 	reportEvery = 50 * time.Millisecond
 	// The logs of other sites get one report in so many.
 	remoteReportRounds = 3

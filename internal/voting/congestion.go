@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"holdout/internal/voting/linkstat"
 	"holdout/internal/voting/quorum"
 )
 
@@ -16,6 +17,7 @@ const (
 	// Trickle is the bytes a second, 1 Mbit/s, under which a link is of no use to a voter that falls behind, whatever the load.
 	Trickle = 125_000
 	// queueTime is the longest that an admitted write should wait for a full link that it needs.
+	// It is half of Timing.Lately, so a follower behind that queue can still be handed the lead.
 	queueTime = 250 * time.Millisecond
 )
 
@@ -49,6 +51,15 @@ func (n *Node) waitsFor(sites quorum.HostSet) bool {
 		}
 	}
 	return false
+}
+
+// linksFell reports that writes wait for links which have become too thin for what they had just carried.
+// Busy cores at either end make a link read like that too, and slowparts.go deals with those.
+func (n *Node) linksFell() bool {
+	return n.waitsFor(n.limited().Where(func(h quorum.Host) bool {
+		limit := n.measured.Capacity[h].Out
+		return n.isThin(limit) && n.lead.peers[h].throughput.FellTo(limit) && max(n.starvation(h), n.starvation(n.cfg.Host)) < ShortOfCores
+	}))
 }
 
 // LogLimit is the bytes a second that the thinnest link to a voter carries, if writes need such links, and otherwise zero.
@@ -126,6 +137,7 @@ type uptake struct {
 
 	limit      uint64        // that its link last showed
 	limitUntil time.Duration // when that is forgotten
+	throughput linkstat.Throughput
 }
 
 func (n *Node) noteUptake() {
@@ -138,7 +150,8 @@ func (n *Node) noteUptake() {
 			u.shortfall = 0
 		}
 		u.has, u.countedAt = has, n.awake
-		if limit := n.measured.Capacity[h].Out; limit != 0 {
+		limit := n.measured.Capacity[h].Out
+		if u.throughput.Note(has, limit != 0, n.awake); limit != 0 {
 			u.limit, u.limitUntil = limit, n.awake+LongestLagBound
 		}
 	}

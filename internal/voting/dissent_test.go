@@ -56,7 +56,7 @@ func TestALeaderThatComesBackWithItsMemoryHeedsItsWitnesses(t *testing.T) {
 func TestAMarkerBeyondTheLeadersOwnLogGivesNoLease(t *testing.T) {
 	b, lost := withMemory(t, quorum.Hosts(3))
 	for _, marker := range []logpos.Position{lost, b.last} {
-		b.receive(3, &protocol.HeartbeatReply{Term: b.term, For: b.term, Sent: b.now, Promise: time.Second, Vouched: true, Marker: marker})
+		b.receive(3, &protocol.HeartbeatReply{Term: b.term, For: b.term, Sent: b.now, Grant: time.Second, Vouched: true, Marker: marker})
 		if counts := b.Node.lead.peers[3].leaseEnds > b.now; counts != (marker == b.last) {
 			t.Errorf("that an answer with the marker %v counts is %v", marker, counts)
 		}
@@ -101,11 +101,11 @@ func TestAWitnessIsGivenNoMarkerBeforeItIsHeard(t *testing.T) {
 	}
 }
 
-// It would go on adding entries for as long as it has that promise.
-func TestAMarkerBeyondTheLeadersOwnLogEndsThePromiseThatItRemembers(t *testing.T) {
+// It would go on adding entries for as long as it has that grant.
+func TestAMarkerBeyondTheLeadersOwnLogEndsTheGrantThatItRemembers(t *testing.T) {
 	b, lost := withMemory(t, quorum.Hosts(3))
 	for _, marker := range []logpos.Position{b.last, lost} {
-		b.receive(3, &protocol.HeartbeatReply{Term: b.term, For: b.term, Sent: b.now, Promise: time.Second, Vouched: true, Marker: marker})
+		b.receive(3, &protocol.HeartbeatReply{Term: b.term, For: b.term, Sent: b.now, Grant: time.Second, Vouched: true, Marker: marker})
 		if leased := b.leased(); leased != (marker == b.last) {
 			t.Errorf("after the marker %v, that it has a lease is %v", marker, leased)
 		}

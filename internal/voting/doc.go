@@ -11,7 +11,7 @@
 //
 // Some terms, beside those that other systems use:
 //
-//	promise   a lease grant: a host's undertaking not to vote for a while. It is not the promise of Paxos
+//	grant     a lease grant: a host's undertaking not to vote for a while
 //	suspect   a host whose disk is unverified since it restarted. It is not a host that seems dead
 //	seat      a place in the membership, as a voting site or on the panel of witnesses
 //	marker    the log position that a witness has recorded, in place of a log
@@ -24,7 +24,7 @@
 // enough to decide, and package recovery how to go on when the voters are gone for good. The parts of this one:
 //
 //	genesis.go     the first state of a new cluster, and of a replacement disk
-//	voter.go       what sites and witnesses share: promises, votes, suspicion, and an operator's word for a disk
+//	voter.go       what sites and witnesses share: grants, votes, suspicion, and an operator's word for a disk
 //	ticket.go      why a forgotten vote elects nobody, whatever the clocks do
 //	witness.go     the outside witness
 //	lastsite.go    why the last site keeps its last witness, on any disk
@@ -51,8 +51,7 @@
 //	release.go     markers, and the released position
 //	confirm.go     the quorum with which a gateway confirms a read
 //	health.go      the leader's verdict on each host, by the figures of package hoststat
-//	slowdisk.go    which disks are slow, beside the others
-//	starved.go     when a site that is short of cores is to blame for that, and when the load is
+//	slowparts.go   which disks are slow beside the others, and when a site that is short of cores is to blame for that
 //	seats.go       dropping, taking back, and seating the panel, as hoststat/backoff.go allows
 //	handover.go    handing leadership to a better site
 //	survey.go      asking a Policy who should lead and vote, with what measure.go gathers
@@ -66,5 +65,5 @@
 // Invariant: any group of hosts that can elect a leader includes one that holds
 // each committed entry, or a marker at or beyond it, and one whose term then refuses
 // the old leader. That holds whatever the clocks do, and even if one of them has
-// silently gone back to an old disk. docs/protocol.md gives the argument.
+// silently gone back to an old disk. internal/voting/ARGUMENT.md gives the argument.
 package voting

@@ -163,7 +163,7 @@ func TestASiteWaitsForItsStoresBeforeItStands(t *testing.T) {
 	b := newBench(1, 2)
 	b.SetCopy(protocol.Copy{})
 	_ = b.VouchForDisk(b.nonce)
-	if b.run(evidencePatience - TickEvery); b.leads() {
+	if b.run(evidenceTimeout - TickEvery); b.leads() {
 		t.Error("it leads before its stores could say how far they are")
 	}
 	if b.run(time.Second); !b.leads() {

@@ -21,9 +21,9 @@ type handover struct {
 	told    bool // the successor knows, and is inviting the gateways
 }
 
-// urgentPatience is how long a site must have been better to be given the lead at once. It outlasts
+// urgentWait is how long a site must have been better to be given the lead at once. It outlasts
 // the time in which the news of one failure goes round, and ends before a silent host is dropped.
-const urgentPatience = 700 * time.Millisecond
+const urgentWait = 700 * time.Millisecond
 
 // passLead starts a handover to a site that should lead instead, or resigns if this one is
 // in the way. It reports whether it did either, or may be about to: no seat changes meanwhile.
@@ -49,7 +49,7 @@ func (n *Node) passLead() bool {
 	// A leader that has yet to release anything may only be waiting to drop somebody, as its successor would.
 	for _, r := range l.advice.Rivals {
 		theirs := n.gossip(r.Host)
-		if l.advice.urgent[r.Host].lasted(urgentPatience, n.awake) && stuck > t.Lately && max(l.marker, l.first) <= n.released.Index &&
+		if l.advice.urgent[r.Host].lasted(urgentWait, n.awake) && stuck > t.Lately && max(l.marker, l.first) <= n.released.Index &&
 			n.inTouch(r.Host) && theirs != nil && n.members.Quorum(theirs.Reach.Hears.Without(n.cfg.Host)) && !n.letsRivalCatchUp() {
 			n.gaveWayTil = n.awake + t.LagBound
 			return n.giveWay(r.Reason + "; no successor can catch up with it")
@@ -74,7 +74,7 @@ func (s *stalls) note(released logpos.Index) {
 // persists reports that a change of leader has not ended this stall, so that this one waits twice as long as it last did.
 // An entry may take longer to cross than a leader waits, and each new one must send it from its start.
 func (n *Node) persists(stuck time.Duration) bool {
-	const mostDoublings = 4
+	const mostDoublings = 4 // 88 s, in which the largest write crosses a link of well under 1 Mbit/s
 	t := n.cfg.Timing
 	return n.stalls.released == n.released.Index && n.diskWait() <= t.Lately && stuck <= (t.LagBound+t.Lately)<<min(n.stalls.count, mostDoublings)
 }
@@ -83,7 +83,7 @@ func (n *Node) persists(stuck time.Duration) bool {
 // that would shut a rival out: it drops nobody, and lets no marker run ahead.
 func (n *Node) awaitsRival() bool {
 	c := &n.lead.advice
-	return c.contested.so && !c.contested.lasted(urgentPatience+n.cfg.Timing.Lately+2*consultEvery, n.awake)
+	return c.contested.so && !c.contested.lasted(urgentWait+n.cfg.Timing.Lately+2*consultEvery, n.awake)
 }
 
 // letsRivalCatchUp reports that this site has just resigned for a rival's sake, and has the lead back, as the rival's log was the shorter.
@@ -95,7 +95,7 @@ func (n *Node) letsRivalCatchUp() bool {
 // giveWay leaves it to an election. Its log is the longest, so it must not stand before the others have survived a split vote.
 func (n *Node) giveWay(reason string) bool {
 	n.resign(reason)
-	n.standBack(2 * longPromise)
+	n.standBack(2 * longGrant)
 	return true
 }
 
@@ -128,11 +128,11 @@ func (n *Node) takeAdvice() *handover {
 			continue
 		}
 		calm := (!l.kept || r.Urgent) && !n.seatsInFlux() && l.advice.better[r.Host].lasted(n.links[r.Host].lead.Wait(n.awake, n.cfg.Timing.Calm, hoststat.LongestWait), n.awake)
-		patience := urgentPatience
+		wait := urgentWait
 		if n.tooSlowForSeats().Has(n.cfg.Host) {
-			patience = 0 // that verdict has taken a second already
+			wait = 0 // that verdict has taken a second already
 		}
-		if calm || l.advice.urgent[r.Host].lasted(patience, n.awake) {
+		if calm || l.advice.urgent[r.Host].lasted(wait, n.awake) {
 			if r.Outside && r.Urgent {
 				n.outsideMoves.Strike(n.awake, n.cfg.Timing.Calm)
 			}

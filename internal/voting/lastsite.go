@@ -29,23 +29,23 @@ func (n *Node) counts(id protocol.ID) bool {
 	return n.members.Counts(id) || !n.suspect && n.ownPanel().Has(id.Host())
 }
 
-// countable strikes the stand-ins from yes, unless each half that has other sites does without them.
+// countable strikes the replacement disks from yes, unless each half that has other sites does without them.
 // There the lost disk may have helped those sites to a decision that this one never heard of.
-func (n *Node) countable(yes, suspects, standIns quorum.HostSet) quorum.HostSet {
-	if standIns == 0 {
+func (n *Node) countable(yes, suspects, replacements quorum.HostSet) quorum.HostSet {
+	if replacements == 0 {
 		return yes
 	}
 	for half := range n.members.Halves {
-		if half.Sites != quorum.Hosts(n.cfg.Host) && !half.Elects(yes&^standIns, suspects) {
-			return yes &^ standIns
+		if half.Sites != quorum.Hosts(n.cfg.Host) && !half.Elects(yes&^replacements, suspects) {
+			return yes &^ replacements
 		}
 	}
 	return yes
 }
 
-// planStandIns seats the disks that stand in, once they have caught up. It reports whether there are
+// planReplacements seats the disks that stand in, once they have caught up. It reports whether there are
 // any, since that is a change of its own: the new disks count in both of its halves.
-func (n *Node) planStandIns(p *plan) bool {
+func (n *Node) planReplacements(p *plan) bool {
 	for h := range (n.ownPanel() & n.lead.verdict.fit).All() {
 		if peer := n.lead.peers[h]; peer.id != 0 && !peer.suspect && !n.members.Counts(peer.id) {
 			p.disks = append(p.disks, peer.id)

@@ -173,15 +173,15 @@ func TestAWitnessOfAnotherLeaderOfTheTermAcknowledgesNothing(t *testing.T) {
 }
 
 // Old disks have led a term far beyond the true history's, and resigned it.
-func TestAResignationInAnotherHistoryVoidsNoPromise(t *testing.T) {
+func TestAResignationInAnotherHistoryVoidsNoGrant(t *testing.T) {
 	b := following(t)
 	b.now = time.Minute
 	b.receive(2, &protocol.Probe{Resigned: 400_000})
-	b.receive(2, &protocol.Heartbeat{Term: 5, Last: b.last, Promise: time.Second})
-	if !b.promised(b.term+1, b.resigned) || b.currentLeader() != 2 {
+	b.receive(2, &protocol.Heartbeat{Term: 5, Last: b.last, Grant: time.Second})
+	if !b.hasGranted(b.term+1, b.resigned) || b.currentLeader() != 2 {
 		t.Errorf("it takes term %d to be resigned, and the leader to be %d", b.resigned, b.currentLeader())
 	}
-	if b.receive(2, &protocol.Probe{Resigned: 5}); b.promised(b.term+1, b.resigned) {
+	if b.receive(2, &protocol.Probe{Resigned: 5}); b.hasGranted(b.term+1, b.resigned) {
 		t.Error("its own leader's resignation does not free it")
 	}
 }
@@ -192,7 +192,7 @@ func TestACandidateFromAnotherHistorysTermCutsNoLeaseShort(t *testing.T) {
 		b := following(t)
 		b.now = time.Minute
 		w := NewWitness(Config{Host: 3, Sites: quorum.Hosts(1, 2)}, protocol.WitnessState{Self: protocol.FirstID(3)}, 0)
-		hb := &protocol.Heartbeat{Term: 5, Last: b.last, Promise: time.Second}
+		hb := &protocol.Heartbeat{Term: 5, Last: b.last, Grant: time.Second}
 		req := &protocol.VoteRequest{Term: resigned + 1, Last: b.last, Resigned: resigned}
 		for _, body := range []protocol.Body{hb, req} {
 			b.receive(2, body)

@@ -152,7 +152,7 @@ func (n *Node) MayStop() bool {
 	case !n.isVoter():
 		return true
 	case n.currentLeader() == 0:
-		return n.awake-n.handedOver > longPromise || n.handedOver == 0 // the successor may need this vote
+		return n.awake-n.handedOver > longGrant || n.handedOver == 0 // the successor may need this vote
 	}
 	return n.released.Term == n.term && !n.members.Joint() && !n.members.Voters.LeansOn(n.cfg.Host)
 }

@@ -39,9 +39,10 @@ func (n *Node) SetMeasurements(m Measurements) {
 }
 
 // capacityTo is what this site tells of a link's limits. It leaves out a thin reading that may yet pass, and then reports a doubt.
+// Once a leader's links to the voters have fallen, all its readings count sooner, since the others show at which end the fault is.
 func (n *Node) capacityTo(h quorum.Host) (c protocol.Capacity, doubtful bool) {
 	steady := func(limit uint64, seen linkstat.Limit) uint64 {
-		if n.isThin(limit) && !seen.Steady(n.links[h].RoundTrip(), n.awake) {
+		if n.isThin(limit) && !seen.Steady(n.linksFell(), n.links[h].RoundTrip(), n.awake) {
 			doubtful = true
 			return 0
 		}

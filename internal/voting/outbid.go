@@ -12,8 +12,8 @@ import (
 //
 // Invariant: a witness without which there is a quorum ends no candidacy, and ever more rarely a leadership.
 
-// A site that has made way for a witness does so again after outbidPatience, which doubles up to longestOutbid times.
-const outbidPatience, longestOutbid = 30 * time.Second, 16
+// A site that has made way for a witness does so again after outbidWait, which doubles up to longestOutbid times.
+const outbidWait, longestOutbid = 30 * time.Second, 16
 
 // makesWayFor reports whether a leader should end its term for a host that has seen a later one.
 func (n *Node) makesWayFor(h quorum.Host) bool {
@@ -22,11 +22,11 @@ func (n *Node) makesWayFor(h quorum.Host) bool {
 	}
 	d := &n.links[h].term
 	needed := n.awake-n.lead.leased > n.cfg.Timing.Lately
-	if !needed && d.Waiting(n.awake, outbidPatience, longestOutbid) {
+	if !needed && d.Waiting(n.awake, outbidWait, longestOutbid) {
 		n.lead.peers[h].outbid = true
 		return false
 	}
-	d.Strike(n.awake, outbidPatience)
+	d.Strike(n.awake, outbidWait)
 	return true
 }
 

@@ -24,9 +24,12 @@ import (
 
 // Limits on what is on its way to one follower.
 const (
-	maxAppendBytes   = 256 << 10
+	// maxAppendBytes is one full entry. A follower acknowledges only whole messages, so larger ones would hide its progress.
+	maxAppendBytes = 256 << 10
+	// maxInflightBytes carries the burst's 34 MB/s over the longest round trip that a leader counts on, 500 ms.
 	maxInflightBytes = 16 << 20
-	maxInflight      = 4096
+	// maxInflight is an entry in each millisecond for 4 s, so that in practice the bytes are the limit.
+	maxInflight = 4096
 )
 
 func (n *Node) newRaft() *raft.RawNode {

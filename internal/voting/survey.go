@@ -26,14 +26,14 @@ type Survey struct {
 	Contenders quorum.HostSet // the voters that may be given the lead
 	Holed      quorum.HostSet // sites whose stores are missing or behind
 	Cold       quorum.HostSet // sites whose stores are filling their caches
-	Starved    quorum.HostSet `json:",omitempty"` // sites that are kept from running, unless the load is to blame: see starved.go
+	Starved    quorum.HostSet `json:",omitempty"` // sites that are kept from running, unless the load is to blame: see slowparts.go
 	Suspects   quorum.HostSet
 	Voteless   quorum.HostSet `json:",omitempty"` // witnesses that answer the leader, but would elect no successor
 	Standbys   quorum.HostSet `json:",omitempty"` // the twins without a vote that are healthy, current and whole; none is Eligible
 
 	Reach  map[quorum.Host]protocol.Reach // each site's latest word on its links
 	Disks  map[quorum.Host]time.Duration  // how long each host's syncs take now
-	Slow   map[quorum.Host]time.Duration  `json:",omitempty"` // how long they keep taking, for the disks that are slow: see slowdisk.go
+	Slow   map[quorum.Host]time.Duration  `json:",omitempty"` // how long they keep taking, for the disks that are slow: see slowparts.go
 	Demand protocol.Demand
 	// ThinBelow is the rate from which a link is sound, whatever the demand. If it is zero, every limit counts.
 	ThinBelow uint64                 `json:",omitempty"`
@@ -76,10 +76,7 @@ func (n *Node) Survey() Survey {
 	s.Standbys, s.Voteless = n.readyStandbys(), n.voteless()
 	s.Suspects = s.Fit.Where(func(h quorum.Host) bool { return l.peers[h].suspect })
 	s.Cold = n.cfg.Sites.Where(func(h quorum.Host) bool { return l.peers[h].copy.Cold })
-	s.Holed = n.cfg.Sites.Where(func(h quorum.Host) bool {
-		holeFor := n.awake - l.peers[h].whole
-		return holeFor > n.cfg.Timing.Stall || l.verdict.incomplete.Has(h) && (h != n.cfg.Host || holeFor > n.cfg.Timing.Lately)
-	})
+	s.Holed = n.cfg.Sites.Where(n.holed)
 	return s
 }
 
@@ -145,6 +142,7 @@ type adviceState struct {
 }
 
 // consultEvery is how often a leader asks the policy, unless a seat is in question.
+// The policy searches through arrangements, which is too costly for each tick, and its input changes only with the probes.
 const consultEvery = 100 * time.Millisecond
 
 func (n *Node) consult() {

@@ -37,7 +37,7 @@ func (v *voter) voteReply(req *protocol.VoteRequest, term logpos.Term, objection
 		reply.Ticket = v.ticket
 	case objection == protocol.NoObjection:
 		reply.Term = req.Term
-		v.votePromise, v.voteTerm = max(v.votePromise, v.now+req.Promise), req.Term
+		v.voteGrant, v.voteTerm = max(v.voteGrant, v.now+req.Grant), req.Term
 		// A repeat gives that round nothing new. If it voided tickets, two candidates could keep each other out for good.
 		if req.Round != v.votedRound {
 			v.votedRound = req.Round

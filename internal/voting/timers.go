@@ -14,44 +14,44 @@ import (
 const (
 	// longestLease also bounds the round trips of a leader: one that needs more gives way.
 	longestLease = 600 * time.Millisecond
-	// longPromise outlasts any lease. A host makes it at every start, since it has forgotten
-	// what it promised before, and no delay makes a leader ask for more.
-	longPromise = 2 * longestLease // linkstat.LongestDelay is the same
+	// longGrant outlasts any lease. A host gives it at every start, since it has forgotten
+	// what it granted before, and no delay makes a leader ask for more.
+	longGrant = 2 * longestLease // linkstat.LongestDelay is the same
 )
 
-// leaseFrom is how long a leader trusts a promise, counted from when it asked for it.
+// leaseFrom is how long a leader trusts a grant, counted from when it asked for it.
 // What it leaves over lets one clock lose a tenth while another gains a tenth.
-func leaseFrom(promise time.Duration) time.Duration { return min(promise*4/5, longestLease) }
+func leaseFrom(grant time.Duration) time.Duration { return min(grant*4/5, longestLease) }
 
-// promiseNeeded is what this site asks for when it leads: half as much again as it has
+// grantNeeded is what this site asks for when it leads: half as much again as it has
 // lately had to go on one round of answers. A site that has not led lately goes by
 // its round trips and its own pauses.
-func (n *Node) promiseNeeded() time.Duration {
+func (n *Node) grantNeeded() time.Duration {
 	t := n.cfg.Timing
 	expected := t.Heartbeat + n.quorumRoundTrip() + n.pauses.Value(n.awake)
-	return max(t.Promise, min(max(expected, n.renewals.Value(n.awake))*3/2, longPromise))
+	return max(t.Grant, min(max(expected, n.renewals.Value(n.awake))*3/2, longGrant))
 }
 
-// retime sets the promise for the next heartbeats, and tells the operator of a large change.
+// retime sets the grant for the next heartbeats, and tells the operator of a large change.
 func (n *Node) retime() {
 	l := n.lead
-	l.promise = n.promiseNeeded()
-	if (l.promise - l.promiseNoted).Abs() > l.promiseNoted/4 {
-		l.promiseNoted = l.promise
+	l.grant = n.grantNeeded()
+	if (l.grant - l.grantNoted).Abs() > l.grantNoted/4 {
+		l.grantNoted = l.grant
 		n.note(Retimed, "the election timeout is now %d ms: lately it has gone up to %d ms on one round of answers, and paused for up to %d ms",
-			l.promise.Milliseconds(), n.renewals.Value(n.awake).Milliseconds(), n.pauses.Value(n.awake).Milliseconds())
+			l.grant.Milliseconds(), n.renewals.Value(n.awake).Milliseconds(), n.pauses.Value(n.awake).Milliseconds())
 	}
 }
 
-// promiseAsked is longer than usual while answers are later than a lease. Otherwise, when round trips
+// grantAsked is longer than usual while answers are later than a lease. Otherwise, when round trips
 // suddenly grow, all that is asked before the first slow answer arrives would be spent on its way back.
 // It holds up no failover: these heartbeats keep their receivers from voting until the leader resigns anyway.
-func (n *Node) promiseAsked() time.Duration {
+func (n *Node) grantAsked() time.Duration {
 	l := n.lead
-	if n.now-l.confirmed > leaseFrom(l.promise) {
-		return max(l.promise, min(3*l.promise, longPromise))
+	if n.now-l.confirmed > leaseFrom(l.grant) {
+		return max(l.grant, min(3*l.grant, longGrant))
 	}
-	return l.promise
+	return l.grant
 }
 
 // WriteFloor is the least round trip to an entry point and then to a quorum, or zero if this site does not lead.
@@ -103,7 +103,7 @@ func (n *Node) noteRenewal() {
 // without the leader, and tells the others where its log ends, so that all agree on a successor by the time they are free.
 func (n *Node) leaderOverdue() bool {
 	missed := n.awake - n.leaderHeard
-	return n.lead == nil && n.promiseTerm > n.resigned && missed > n.promiseLength/2 && missed <= longPromise
+	return n.lead == nil && n.grantTerm > n.resigned && missed > n.grantLength/2 && missed <= longGrant
 }
 
 // seemsDead reports whether writes should stop waiting for a site before Timing.Stall is over:
@@ -114,7 +114,7 @@ func (n *Node) seemsDead(h quorum.Host) bool {
 	if l == nil || n.resendAllowance(h) > 0 || n.lead.peers[h].stopping { // a stopping site means to be back at once
 		return false
 	}
-	if l.SinceMessage(n.awake) <= max(n.cfg.Timing.Lately, 2*n.lead.promise, l.LongestGap(n.awake)*5/2) {
+	if l.SinceMessage(n.awake) <= max(n.cfg.Timing.Lately, 2*n.lead.grant, l.LongestGap(n.awake)*5/2) {
 		return false
 	}
 	// Hosts that fell silent with it must not still pass for being in touch.
@@ -131,7 +131,7 @@ func (n *Node) seemsDead(h quorum.Host) bool {
 // last answer. TCP doubles its wait with each loss of one packet, so such a link will now and then stall for over a second.
 func (n *Node) resendAllowance(h quorum.Host) time.Duration {
 	if l := n.links[h]; l != nil && l.WasLossy() {
-		return longPromise
+		return longGrant
 	}
 	return 0
 }

@@ -56,19 +56,19 @@ func (b *witnessBench) wantObjection(from quorum.Host, req *protocol.VoteRequest
 	}
 }
 
-func TestAWitnessKeepsItsPromises(t *testing.T) {
-	b, promise := newWitnessBench(t), DefaultTiming().Promise
+func TestAWitnessKeepsItsGrants(t *testing.T) {
+	b, grant := newWitnessBench(t), DefaultTiming().Grant
 	ask := &protocol.VoteRequest{Term: 9, Pre: true, Last: genesis}
 
-	b.now = longPromise - time.Millisecond
-	b.wantObjection(2, &protocol.VoteRequest{Term: 9, Pre: true, Last: genesis, Resigned: 2}, protocol.StillPromised)
-	b.now = longPromise
+	b.now = longGrant - time.Millisecond
+	b.wantObjection(2, &protocol.VoteRequest{Term: 9, Pre: true, Last: genesis, Resigned: 2}, protocol.StillGranted)
+	b.now = longGrant
 	b.wantObjection(2, ask, protocol.NoObjection)
 
-	b.say(1, &protocol.Heartbeat{Term: 3, Promise: promise})
-	b.say(1, &protocol.Heartbeat{Term: 3, Promise: promise / 2})
-	b.now += promise - time.Millisecond
-	b.wantObjection(2, ask, protocol.StillPromised)
+	b.say(1, &protocol.Heartbeat{Term: 3, Grant: grant})
+	b.say(1, &protocol.Heartbeat{Term: 3, Grant: grant / 2})
+	b.now += grant - time.Millisecond
+	b.wantObjection(2, ask, protocol.StillGranted)
 	b.wantObjection(2, &protocol.VoteRequest{Term: 9, Pre: true, Last: genesis, Resigned: 3}, protocol.NoObjection)
 }
 

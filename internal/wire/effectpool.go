@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 )
 
 // The decoded effects of an Apply take more memory than its frame, and are full of pointers. They would be half of
@@ -20,7 +21,7 @@ func readPooledEffects(r *codec.Reader) []engine.Effect {
 	n := ahead.Count()
 	class := bits.Len(uint(n - 1))
 	if n < leastPooledEffects || class >= len(effectPools) {
-		return engine.ReadEffects(r)
+		return logentry.ReadEffects(r)
 	}
 	*r = ahead
 	var effects []engine.Effect
@@ -30,7 +31,7 @@ func readPooledEffects(r *codec.Reader) []engine.Effect {
 		effects = make([]engine.Effect, n, 1<<class)
 	}
 	for i := range effects {
-		engine.ReadEffect(r, &effects[i])
+		logentry.ReadEffect(r, &effects[i])
 	}
 	return effects
 }

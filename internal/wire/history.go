@@ -13,7 +13,7 @@ type Recall struct{ Known []logpos.Position }
 // Milestones answers Recall. A log also sends it unasked, with one that it has just seen.
 type Milestones struct{ List []Milestone }
 
-// Milestone is an election, a resignation or a change of seats. It is for
+// Milestone is an election, a resignation or a change of membership. It is for
 // operators, and decides nothing.
 type Milestone struct {
 	At   logpos.Position // names it: see voting.Event

@@ -39,12 +39,22 @@ type Hello struct {
 	PostingRetentionSetting time.Duration
 	// WritesLate says that the writes which it has just answered had waited too long, so copies are to give way. Since format.Fifth.
 	WritesLate bool
+	// Window is the largest of its windows for writes, for its leader only. Since format.Fifth.
+	Window Window
+}
+
+// Window describes a gateway's window for writes: see admission.Share.
+type Window struct {
+	Bytes uint64
+	Delay time.Duration
 }
 
 func (m *Hello) fields(f *codec.Fields) {
 	codec.IntField(f, 1, &m.RetentionSetting)
 	codec.IntField(f, 2, &m.PostingRetentionSetting)
 	codec.BoolField(f, 3, &m.WritesLate)
+	codec.UintField(f, 4, &m.Window.Bytes)
+	codec.IntField(f, 5, &m.Window.Delay)
 }
 
 // Callers tells which hosts have lately sent small commands: none, several, or the one whose address has this hash.
@@ -90,6 +100,8 @@ type Standing struct {
 	IDWindow time.Duration
 	// Applied is an index that every working store of every voter has applied, or zero if unknown. Since format.Fifth.
 	Applied logpos.Index
+	// LargestWindow is of all that the gateways have last told. Since format.Fifth.
+	LargestWindow Window
 }
 
 func (m *Standing) fields(f *codec.Fields) {
@@ -97,6 +109,8 @@ func (m *Standing) fields(f *codec.Fields) {
 	codec.UintField(f, 2, &m.Reached)
 	codec.IntField(f, 3, &m.IDWindow)
 	codec.UintField(f, 4, &m.Applied)
+	codec.UintField(f, 5, &m.LargestWindow.Bytes)
+	codec.IntField(f, 6, &m.LargestWindow.Delay)
 }
 
 // Roster is the last completed voting set. It decides nothing: gateways recall it
@@ -227,7 +241,7 @@ type Fetch struct {
 	Keys    [][]byte
 	Slots   []uint32 // the asker's number for each key, returned as it is
 	Scan    *Scan
-	// Abridge asks for the abridged record (see engine.Abridge) in place of each
+	// Abridge asks for the abridged record (see schema.Abridge) in place of each
 	// value that is longer than its key's limit. A limit that is left out is zero.
 	Abridge bool
 	Limits  []uint32
@@ -396,7 +410,7 @@ type Nominate struct {
 	Partitions cluster.PartitionSet
 	Until      engine.Time
 	Limit      int
-	Holds      bool // it asks for those that are engine.Urgent, or else for all the others
+	Holds      bool // it asks for those that are logentry.Urgent, or else for all the others
 
 	// From format.Third on, a question for holds has an ID, and its answer then says how much it proves.
 	ID uint64

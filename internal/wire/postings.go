@@ -88,7 +88,7 @@ type PostingPage struct {
 	More bool
 
 	// Numbers is in a store's answer to a log: see PostingStep. With PageForked it has one number from the gap that was met, if any was.
-	// For a query of Holds it has the engine.AccountDigest of their payer.
+	// For a query of Holds it has the schema.AccountDigest of their payer.
 	Numbers []uint64
 }
 

@@ -2,12 +2,13 @@ package wire
 
 import (
 	"encoding/binary"
-	"holdout/internal/logpos"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/idceiling"
+	"holdout/internal/logpos"
 )
 
 // Preload asks a store of the log's own site for one page of what the log keeps in memory. Since format.Third.
@@ -64,7 +65,7 @@ func (m *Preload) read(r *codec.Reader) {
 
 func (m *Preloaded) append(b []byte) []byte {
 	b = logpos.AppendPosition(codec.AppendBytes(codec.AppendUint(b, m.ID), m.Failure), m.At)
-	b = engine.AppendEffects(appendValue(b, m.Cursor), m.Records)
+	b = logentry.AppendEffects(appendValue(b, m.Cursor), m.Records)
 	b = appendList(b, m.IDs, func(b []byte, id SettledID) []byte {
 		return codec.AppendInt(binary.LittleEndian.AppendUint64(b, id.Hash), id.ForgetAt)
 	})
@@ -73,7 +74,7 @@ func (m *Preloaded) append(b []byte) []byte {
 
 func (m *Preloaded) read(r *codec.Reader) {
 	m.ID, m.Failure, m.At = r.Uint(), r.Text(), logpos.ReadPosition(r)
-	m.Cursor, m.Records = readValue(r), engine.ReadEffects(r)
+	m.Cursor, m.Records = readValue(r), logentry.ReadEffects(r)
 	m.IDs = readList(r, func(r *codec.Reader) (id SettledID) {
 		for shift := 0; shift < 64; shift += 8 {
 			id.Hash |= uint64(r.Byte()) << shift

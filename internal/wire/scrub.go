@@ -19,16 +19,6 @@ type Digest struct {
 
 func (m *Digest) fields(f *codec.Fields) { codec.BoolField(f, 1, &m.SkipsSealed) }
 
-// An ID that begins with these 32 bits shows that the asker can read Digested.Copied, whichever
-// format is active. Release 1.0.0 draws its IDs at random, and gives them no meaning.
-const readsCopied = 0x9c0b1ed6
-
-// DigestID makes an ID that asks for Copied.
-func DigestID(random uint32) uint64 { return readsCopied<<32 | uint64(random) }
-
-// AsksForCopied reports whether the ID is from DigestID.
-func (m *Digest) AsksForCopied() bool { return m.ID>>32 == readsCopied }
-
 // Digested answers a Digest, once the work has ended.
 type Digested struct {
 	ID      uint64

@@ -100,7 +100,7 @@ func (s InService) NeedsDiskOf(p cluster.Process) error {
 type Manner int
 
 const (
-	// MakingWay is as on SIGTERM: a log that the other voters lean on first gives up its seat.
+	// MakingWay is as on SIGTERM: a log that the other voters lean on first gives up its vote.
 	MakingWay Manner = iota
 	// Abruptly is as when it gets other addresses: its peers hang up on it at once.
 	Abruptly
@@ -108,21 +108,21 @@ const (
 
 // Needs says what would stop with p, or returns nil if the cluster can do without it.
 func (s InService) Needs(p cluster.Process, manner Manner) error {
-	// A witness keeps its seat as it stops, and so does a log that does not make way.
+	// A witness stays a member as it stops, and so does a log that does not make way.
 	// The rest must then be a quorum of the present membership, over the links that they have.
-	host, seated := s.Cluster.HostOf(p.Place()), s.Leader.Outlook
-	seated.Voting.Fit &^= quorum.Hosts(host)
-	switch voters := seated.Voting.Voters; p.Role() {
+	host, outlook := s.Cluster.HostOf(p.Place()), s.Leader.Outlook
+	outlook.Voting.Fit &^= quorum.Hosts(host)
+	switch voters := outlook.Voting.Voters; p.Role() {
 	case cluster.RoleWitness:
-		if voters.Panel.Has(host) && len(seated.SiteDownfall()) == 0 {
+		if voters.Panel.Has(host) && len(outlook.SiteDownfall()) == 0 {
 			return fmt.Errorf("writes would stop: the voters reach no quorum without %s", p)
 		}
 	case cluster.RoleLog:
 		if len(s.Leader.Outlook.Without(host).SiteDownfall()) == 0 {
 			return errors.Join(fmt.Errorf("writes would stop: no other voters could go on without %s", p.Place()), s.NeedsRoomAt(p.Place()))
 		}
-		keepsSeat := voters.Sites.Has(host) && (manner == Abruptly || !voters.LeansOn(host))
-		if keepsSeat && len(seated.SiteDownfall()) == 0 {
+		staysMember := voters.Sites.Has(host) && (manner == Abruptly || !voters.LeansOn(host))
+		if staysMember && len(outlook.SiteDownfall()) == 0 {
 			return fmt.Errorf("writes would stop: the other voters reach no quorum without %s; mend their links, or drain it first", p.Place())
 		}
 		// Its stores stand still without it, and only a voter with a whole copy can relieve it of its vote.

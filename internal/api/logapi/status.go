@@ -51,6 +51,7 @@ type Status struct {
 	IDRetention      RetentionStatus `json:"id_retention,omitzero"`
 	PostingRetention RetentionStatus `json:"posting_retention,omitzero"`
 	ExpiryPaused     bool            `json:"expiry_paused,omitempty"` // only a leader has it
+	Importing        bool            `json:"importing,omitempty"`     // likewise
 
 	// Suspended means that it answers no voter until a forced recovery is finished or abandoned.
 	Suspended bool `json:"suspended,omitempty"`
@@ -109,7 +110,7 @@ type Event struct {
 	Text string    `json:"text"`
 }
 
-// Milestone is an election, a resignation or a change of seats, with its reason.
+// Milestone is an election, a resignation or a change of membership, with its reason.
 type Milestone struct {
 	Event
 	At logpos.Position `json:"at"` // the same at every site; orders milestones, whatever the clocks say

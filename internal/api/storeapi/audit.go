@@ -6,7 +6,7 @@ import (
 )
 
 // Stores that stand at different positions may each have one half of a hold's expiry. These operations
-// report the engine.HoldBalance of a share, so that the operator's side can find such accounts. None changes anything.
+// report the schema.HoldBalance of a share, so that the operator's side can find such accounts. None changes anything.
 const (
 	// SumHolds returns an encoded holdsums.Table.
 	SumHolds adminrpc.BulkOperation[HoldsRequest, []byte] = "sum-holds"

@@ -156,8 +156,9 @@ type Status struct {
 	Issuer      string    `json:"issuer"`
 	Expires     time.Time `json:"expires"` // the certificate or its issuer, whichever is first
 	Trusts      []string  `json:"trusts"`
-	Users       string    `json:"users"`
-	Problem     string    `json:"problem,omitempty"` // why the files on disk are not in use
+	Users       string    `json:"users"`               // without those who have rights, so that every release gives the same
+	AllUsers    string    `json:"all_users,omitempty"` // empty from release 1.3.0
+	Problem     string    `json:"problem,omitempty"`   // why the files on disk are not in use
 
 	OverruledBy cluster.Process `json:"overruled_by,omitempty"` // a log whose newer file shuts out some of those users
 }
@@ -174,7 +175,8 @@ func (r *Ring) Status() *Status {
 		Issuer:      Fingerprint(c.issuer.Raw),
 		Expires:     slices.MinFunc([]time.Time{c.own.Leaf.NotAfter, c.issuer.NotAfter}, time.Time.Compare),
 		Trusts:      c.trust.Fingerprints(),
-		Users:       Fingerprint(filed.Roster()),
+		Users:       Fingerprint(filed.WithoutRights().Roster()),
+		AllUsers:    Fingerprint(filed.Roster()),
 		Problem:     *r.problem.Load(),
 		OverruledBy: r.overruledBy(),
 	}

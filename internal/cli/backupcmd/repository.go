@@ -133,7 +133,7 @@ func listBackupsCommand() *cobra.Command {
 			table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 			fmt.Fprintln(table, "SNAPSHOT\tTIME\tPOSITION\tLAST CURSOR")
 			for _, s := range catalog.Snapshots {
-				if fmt.Fprintf(table, "%s\t%v\t%d\t%v", s.ID, s.Stamp, s.Index, s.Cursor); s.Leaderless {
+				if fmt.Fprintf(table, "%s\t%v\t%d\t%v", s.ID, s.Position, s.Index, s.Cursor); s.Leaderless {
 					fmt.Fprint(table, "  (leaderless)")
 				}
 				if catalog.Unproven(s) {
@@ -163,7 +163,7 @@ func printPostings(cmd *cobra.Command, r *backuprepo.Repository, p *backuprepo.P
 	fmt.Fprintln(table, "POSTINGS\tFROM\tUNTIL\tNUMBERS")
 	row := func(verdict string, from, through, first, last uint64) {
 		if first <= last {
-			fmt.Fprintf(table, "%s\t%v\t%v\t%d to %d\n", verdict, backuprepo.Stamp{Millis: int64(from)}, backuprepo.Stamp{Millis: int64(through)}, first, last)
+			fmt.Fprintf(table, "%s\t%v\t%v\t%d to %d\n", verdict, backuprepo.Position{Millis: int64(from)}, backuprepo.Position{Millis: int64(through)}, first, last)
 		}
 	}
 	next, since := p.Before.Number+1, p.FirstTime()
@@ -244,7 +244,7 @@ func describeSnapshot(out io.Writer, r *backuprepo.Repository, m *backuprepo.Man
   records   %d accounts, %d open holds and %d keys, in %s with the ids and postings
   money     %v available and %v held
   postings  up to the cursor %v
-`, m.ID, r.Cluster, m.Index, m.Stamp, m.At.Writes, t.Accounts, t.OpenHolds, t.Keys, mebibytes(m.Bytes()), &t.Available, &t.Held, m.Cursor)
+`, m.ID, r.Cluster, m.Index, m.Position, m.At.Writes, t.Accounts, t.OpenHolds, t.Keys, mebibytes(m.Bytes()), &t.Available, &t.Held, m.Cursor)
 	warnOfLack(out, m.MayLackWrites)
 }
 
@@ -286,7 +286,7 @@ the oldest one that stays.`,
 				verb = "Would delete"
 			}
 			fmt.Fprintf(out, "%s %d snapshots, %d segments of the log and %d objects of data: %s.\nThe oldest snapshot that stays is %s, of %v.\nIt stays because %s.\n",
-				verb, pruned.Snapshots, pruned.Segments, pruned.DataObjects, mebibytes(pruned.Bytes), pruned.Oldest.ID, pruned.Oldest.Stamp, pruned.Why)
+				verb, pruned.Snapshots, pruned.Segments, pruned.DataObjects, mebibytes(pruned.Bytes), pruned.Oldest.ID, pruned.Oldest.Position, pruned.Why)
 			if pruned.KeepPostings > 0 {
 				fmt.Fprintf(out, "The postings of each snapshot stay for %s.\n", cluster.FormatPeriod(pruned.KeepPostings))
 			}

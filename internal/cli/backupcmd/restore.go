@@ -89,7 +89,7 @@ func DescribePoint(out io.Writer, source backupfile.Source) {
 	case *backupfile.Backup:
 		warnOfLack(out, s.MayLackWrites)
 	case *backuprepo.Point:
-		fmt.Fprintf(out, "Restoring cluster %q as of %v: position %d, after %d writes, up to the cursor %v.\n", s.Cluster, s.Stamp, s.At.Index, s.At.Writes, s.Stamp.Cursor)
+		fmt.Fprintf(out, "Restoring cluster %q as of %v: position %d, after %d writes, up to the cursor %v.\n", s.Cluster, s.Position, s.At.Index, s.At.Writes, s.Position.Cursor)
 		if s.Rounded {
 			fmt.Fprintf(out, "THAT IS EARLIER THAN THE CURSOR THAT YOU GAVE. Its posting was committed together with later ones, so all of that commit is left out.\n")
 		}

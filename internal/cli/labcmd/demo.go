@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"holdout/internal/cli"
 	"holdout/internal/cli/backupcmd"
 	"holdout/internal/cluster/demodir"
 	"holdout/internal/lab/demo"
@@ -74,6 +75,7 @@ data that it finds in its folder, and runs until it is interrupted.`,
 	flags.StringVar(&restore.Until, "until", "", backupcmd.UntilUsage)
 	flags.StringVar(&restore.Identity, "identity", "", backupcmd.IdentityUsage)
 	backupcmd.RegisterUnproven(cmd, &restore)
+	cli.RegisterImport(cmd, &options.Import)
 	flags.StringVar(&options.Binary, "binary", "", "the holdout executable that runs the servers; replace it to rehearse an upgrade (default: this one)")
 	return cmd
 }

@@ -41,7 +41,7 @@ func ExportCommand() *cobra.Command {
 	totals.Flags().StringVar(&separator, "by-prefix", "", "write a row for each group of accounts, which is a name up to the first such `separator`")
 	period.register(totals)
 
-	cmd.AddCommand(postings, totals, balances)
+	cmd.AddCommand(exportLedgerCommand(), postings, totals, balances, exportTrailCommand())
 	return cmd
 }
 

@@ -1,7 +1,6 @@
 package ledgercmd
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -32,13 +31,19 @@ command is interrupted, run it again with the same arguments to go on.`
 type ledgerFlags struct {
 	cli.TargetFlags
 	gateways []string
-	quiet    bool
-	archive  backup.Choice
+	progressFlag
+	archive backup.Choice
 }
 
 func (f *ledgerFlags) register(cmd *cobra.Command) {
 	f.TargetFlags.Register(cmd)
 	cmd.Flags().StringSliceVar(&f.gateways, "gateway", nil, "`HOST:PORT` of the gateways to ask, in order; no cluster file is then needed (default: all in the cluster file)")
+	f.progressFlag.register(cmd)
+}
+
+type progressFlag struct{ quiet bool }
+
+func (f *progressFlag) register(cmd *cobra.Command) {
 	// This keeps lines of progress out of logs. It is off because a long job would seem to hang. Turn it on in scheduled jobs. See
 	// journal/books.md.
 	cmd.Flags().BoolVar(&f.quiet, "quiet", false, "show no progress")
@@ -60,15 +65,25 @@ func (f *ledgerFlags) openRepository(cmd *cobra.Command) (*backuprepo.Repository
 	return nil, nil
 }
 
-func (f *ledgerFlags) progress(cmd *cobra.Command) io.Writer {
+func (f *progressFlag) progress(cmd *cobra.Command) io.Writer {
 	if f.quiet {
 		return io.Discard
 	}
 	return cmd.ErrOrStderr()
 }
 
-// connect needs no admin address, so it works wherever an application would.
+// connect needs no admin address, so it works wherever an application would. It returns once a gateway has the command in its trail.
 func (f *ledgerFlags) connect() (client *ledgerclient.Client, clusterID string, err error) {
+	if client, clusterID, err = f.newClient(); err != nil {
+		return nil, "", err
+	}
+	if err = client.BeginAction(f.Context()); err != nil {
+		client.Close()
+	}
+	return client, clusterID, err
+}
+
+func (f *ledgerFlags) newClient() (client *ledgerclient.Client, clusterID string, err error) {
 	// The cluster file has the hash_secret, which a reader must not need. Without the cluster's id, a resumed job still checks its last posting.
 	c, file := &cluster.Cluster{ID: "unknown"}, ""
 	if len(f.gateways) == 0 || f.NamesACluster() {
@@ -100,7 +115,7 @@ func (f *ledgerFlags) connect() (client *ledgerclient.Client, clusterID string, 
 	client.FindGateways = func() []ledgerclient.Gateway { // the file may be old
 		current, err := fileClient()
 		if err == nil {
-			current, err = reshape.Refresh(context.Background(), current)
+			current, err = reshape.Refresh(f.Context(), current)
 		}
 		if err != nil {
 			return nil

@@ -5,7 +5,7 @@ import (
 
 	"holdout/internal/cli"
 	"holdout/internal/cluster"
-	"holdout/internal/gateway"
+	"holdout/internal/gateway/footprint"
 	"holdout/internal/machine"
 	"holdout/internal/process"
 )
@@ -41,6 +41,6 @@ func warnOfLittleMemory(p process.Config) {
 	case cluster.RoleLog:
 		warn("log_memory, so the log takes less", settings.LogMemoryBytes, p.LogMemory())
 	case cluster.RoleGateway:
-		warn("all that clients may have a gateway hold, so a flood can get it killed", gateway.LeastHeapLimit, p.MemoryBytes)
+		warn("all that clients may have a gateway hold, so a flood can get it killed", footprint.LeastHeapLimit, p.MemoryBytes)
 	}
 }

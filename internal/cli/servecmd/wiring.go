@@ -9,7 +9,9 @@ import (
 	"runtime"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/gateway"
+	"holdout/internal/gateway/footprint"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/gcpace"
 	"holdout/internal/machine"
@@ -17,7 +19,6 @@ import (
 	"holdout/internal/operator/admin"
 	"holdout/internal/operator/admin/dashboard"
 	"holdout/internal/operator/admin/metrics"
-	"holdout/internal/operator/backup"
 	"holdout/internal/operator/maintenance"
 	"holdout/internal/operator/reshape"
 	"holdout/internal/process"
@@ -27,6 +28,7 @@ import (
 	"holdout/internal/store/pace"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
+	"holdout/internal/trail/recorder"
 	"holdout/internal/witness"
 )
 
@@ -55,7 +57,7 @@ func serve(ctx context.Context, p process.Config) error {
 		return runGuarded(ctx, p, store.Open, storedir.Needs)
 	case cluster.RoleGateway:
 		defer runtime.KeepAlive(ballast(p, 128<<20))
-		go gateway.LimitHeap(ctx)
+		go footprint.LimitHeap(ctx)
 		return runEras(ctx, p, gateway.Open)
 	default:
 		return runGuarded(ctx, p, witness.Open, witness.Needs)
@@ -65,7 +67,7 @@ func serve(ctx context.Context, p process.Config) error {
 func openLog(p process.Config) (*lognode.Server, error) {
 	s, err := lognode.Open(p)
 	if err == nil {
-		s.Snapshotter = backup.SnapshotUnattended
+		s.Snapshotter = snapshotUnattended
 	}
 	return s, err
 }
@@ -95,6 +97,7 @@ func runGuarded[Status any, Server server[Status]](ctx context.Context, p proces
 // runEras opens the server anew after each forced recovery.
 func runEras[Status any, Server server[Status]](ctx context.Context, p process.Config, open func(process.Config) (Server, error)) error {
 	p.Stopwatch = p.Timekeeper()
+	p.Trail = recorder.New(string(p.Self), p.Clock, func() bool { return p.Layout.Current().Format >= format.Fifth })
 	for {
 		err := runOneEra(ctx, p, open)
 		if !errors.Is(err, process.ErrNewEra) {
@@ -126,6 +129,7 @@ func runOneEra[Status any, Server server[Status]](ctx context.Context, p process
 	p.Logger.Info("started", "pid", os.Getpid(), "dir", p.Dir, "tls", p.Keys != nil)
 	running, stopRunning := p.UntilNewEra(context.WithoutCancel(ctx), era)
 	defer stopRunning()
+	defer runTrail(running, p)()
 	// When it is told to stop, a server first makes way, and for that it must still run.
 	defer context.AfterFunc(ctx, func() {
 		if s, ok := any(s).(interface{ MakeWay(context.Context) }); ok {
@@ -164,7 +168,7 @@ func viewsOf(ctx context.Context, p process.Config, server any, status func() an
 			dashboard.Remember(ctx, mux, gateway.Glance)
 		}
 		if role := p.Self.Role(); role == cluster.RoleLog || role == cluster.RoleGateway {
-			dashboard.Handle(mux, dashboard.Options{Client: func() *adminrpc.Client { return adminrpc.ClientOf(p) }})
+			dashboard.Handle(mux, dashboard.Options{Client: func() *adminrpc.Client { return adminrpc.ClientOf(p) }, Trail: p.Trail})
 		}
 	}
 }

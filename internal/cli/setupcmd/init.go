@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/auth/certs"
+	"holdout/internal/cli"
 	"holdout/internal/cli/backupcmd"
 	"holdout/internal/operator/backup"
 	"holdout/internal/operator/setup"
@@ -89,5 +90,6 @@ It ends by saying which losses the layout survives.`,
 	flags.StringVar(&restore.Until, "until", "", backupcmd.UntilUsage)
 	flags.StringVar(&restore.Identity, "identity", "", backupcmd.IdentityUsage)
 	backupcmd.RegisterUnproven(cmd, &restore)
+	cli.RegisterImport(cmd, &plan.Import)
 	return cmd
 }

@@ -2,11 +2,13 @@ package setupcmd
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"holdout/internal/auth/users"
 	"holdout/internal/cli"
+	"holdout/internal/engine/rights"
 	"holdout/internal/operator/setup"
 )
 
@@ -26,21 +28,29 @@ who has. The connections of a user that was removed or reset end at their next c
 		officeCommand("remove NAME", "Remove a user", cobra.ExactArgs(1), func(cmd *cobra.Command, o setup.Office, args []string) error {
 			return tellToCopy(cmd, o.Keys.UsersFile(), o.RemoveUser(args[0]))
 		}),
-		officeCommand("list", "List the users and their roles", cobra.NoArgs, listUsers),
+		officeCommand("list", "List the users, their roles and their rights", cobra.NoArgs, listUsers),
 	)
 	return cmd
 }
 
 func addUserCommand() *cobra.Command {
 	var roleName string
+	var allow, debit, read []string
 	cmd := officeCommand("add NAME --role ROLE", "Add a user, and make its secret", cobra.ExactArgs(1), func(cmd *cobra.Command, o setup.Office, args []string) error {
 		role, err := users.ParseRole(roleName)
 		if err != nil {
 			return err
 		}
-		return tellOfSecret(cmd, o, args[0], o.AddUser(args[0], role))
+		r, err := rights.New(allow, debit, read)
+		if err != nil {
+			return err
+		}
+		return tellOfSecret(cmd, o, args[0], o.AddUserWithRights(args[0], role, r))
 	})
 	cmd.Flags().StringVar(&roleName, "role", "", "monitor (status and metrics), read-only, payments (for applications), read-write, or admin (operations too)")
+	cmd.Flags().StringSliceVar(&allow, "allow", nil, "give the role payments a `right`: restrict (an ALTER that loosens nothing), force or resend; may be repeated")
+	cmd.Flags().StringArrayVar(&debit, "debit", nil, "let the user open, alter, pay from and change the holds of only the accounts that match a `pattern`; may be repeated")
+	cmd.Flags().StringArrayVar(&read, "read", nil, "let the user read only the accounts that match a `pattern`, or that it may debit; may be repeated")
 	cmd.MarkFlagRequired("role")
 	return cmd
 }
@@ -51,7 +61,7 @@ func listUsers(cmd *cobra.Command, o setup.Office, _ []string) error {
 		return err
 	}
 	for _, user := range list.All() {
-		fmt.Fprintf(cmd.OutOrStdout(), "%-19s %s\n", user.Name, user.Role)
+		fmt.Fprintln(cmd.OutOrStdout(), strings.TrimSpace(fmt.Sprintf("%-19s %s %s", user.Name, user.Role, user.Rights)))
 	}
 	return nil
 }

@@ -79,13 +79,16 @@ type Operation struct {
 	Keys, Numbers, Values List
 }
 
-// Memo is that of a HOLD or a POST, if it has one.
+// Memo is that of a HOLD, a POST or an ALTER, if it has one.
 func (o *Operation) Memo() []byte {
-	values := o.Values
-	if o.Flags.Has(FlagRef) {
+	values, flags := o.Values, o.Flags
+	if o.Code == OpAlter { // it has no other value, and its flags mean other things
+		flags = 0
+	}
+	if flags.Has(FlagRef) {
 		values.Bytes()
 	}
-	if values.Left > 1 || values.Left == 1 && !o.Flags.Has(FlagAt) {
+	if values.Left > 1 || values.Left == 1 && !flags.Has(FlagAt) {
 		return values.Bytes()
 	}
 	return nil

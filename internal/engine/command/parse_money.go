@@ -215,7 +215,7 @@ func parsePost(args [][]byte) (Command, error) {
 func parseOpen(args [][]byte) (Command, error) {
 	floor, asset := option{keyword: "floor", hasValue: true}, option{keyword: "asset", hasValue: true}
 	unlimited, strict := option{keyword: "unlimited"}, option{keyword: "strict"}
-	limitFlags, limits, mistake := readWithLimits(args[2:], false, &unlimited, &floor, &asset, &strict)
+	limitFlags, limits, mistake := readWithLimits(args[2:], nil, &unlimited, &floor, &asset, &strict)
 	if mistake != nil {
 		return failing(*mistake)
 	}
@@ -242,7 +242,8 @@ func parseOpen(args [][]byte) (Command, error) {
 
 func parseAlter(args [][]byte) (Command, error) {
 	floor, state := option{keyword: "floor", hasValue: true}, option{keyword: "state", hasValue: true}
-	f, limits, mistake := readWithLimits(args[2:], true, &floor, &state)
+	memo := option{keyword: "memo", hasValue: true}
+	f, limits, mistake := readWithLimits(args[2:], &memo, &floor, &state)
 	if mistake != nil {
 		return failing(*mistake)
 	}
@@ -262,7 +263,7 @@ func parseAlter(args [][]byte) (Command, error) {
 			return failing(replyBadState)
 		}
 	}
-	return Draft{Code: OpAlter, Flags: f, Names: args[:2], Numbers: append([]int64{lowest, int64(s)}, limits...)}.Checked()
+	return Draft{Code: OpAlter, Flags: f, Names: args[:2], Numbers: append([]int64{lowest, int64(s)}, limits...)}.withTexts(&memo, &option{}, nil)
 }
 
 func parseHold(args [][]byte) (Command, error) {

@@ -27,12 +27,17 @@ var (
 )
 
 // readWithLimits reads some options, and those of limits among them. It gives the flags and the numbers of the latter, if there are any.
-func readWithLimits(args [][]byte, takesNone bool, others ...*option) (f Flags, numbers []int64, mistake *Reply) {
+// Only an ALTER has a memo, and takes NONE for a limit.
+func readWithLimits(args [][]byte, memo *option, others ...*option) (f Flags, numbers []int64, mistake *Reply) {
 	limits := make([]*option, len(limitKeywords))
 	for i, keyword := range limitKeywords {
 		limits[i] = &option{keyword: keyword, hasValue: true}
 	}
-	rest := readOptions(args, append(others, limits...)...)
+	newInFifth, takesNone := limits, memo != nil
+	if memo != nil {
+		newInFifth = append(newInFifth, memo)
+	}
+	rest := readOptions(args, append(others, newInFifth...)...)
 	numbers = make([]int64, len(limits))
 	for i, o := range limits {
 		f |= o.flag(flagDaily << i)
@@ -53,7 +58,7 @@ func readWithLimits(args [][]byte, takesNone bool, others ...*option) (f Flags, 
 		}
 	}
 	if len(rest) > 0 { // only now, since a limit that lacks its value has taken the next option for that
-		return 0, nil, new(misused(rest, limits...))
+		return 0, nil, new(misused(rest, newInFifth...))
 	}
 	if f == 0 {
 		return 0, nil, nil

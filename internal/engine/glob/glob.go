@@ -1,11 +1,59 @@
 // Package glob matches names against the patterns of Redis. It does no I/O.
 package glob
 
-import "math"
+import (
+	"math"
+	"strings"
+)
 
 // Match reports whether a name of up to MaxNameBytes fits a glob pattern as Redis
 // reads it: * ? [a-c] [^a] and \ to escape. No pattern is malformed.
 func Match(pattern, name []byte) bool { return Parse(pattern, len(name)).Matches(name) }
+
+// MatchShort is Match for a pattern that is short enough to be read again at each byte of the name. It allocates nothing.
+func MatchShort(pattern string, name []byte) bool {
+	if len(name) == 0 {
+		return fitsEmpty(pattern)
+	}
+	var afterStar string
+	var retry []byte // nil before the first star
+	for len(name) > 0 {
+		if pattern != "" && pattern[0] == '*' {
+			if pattern = pattern[1:]; pattern == "" {
+				return true
+			}
+			afterStar, retry = pattern, name
+		} else if rest, taken := takeByte(pattern, name[0]); taken {
+			pattern, name = rest, name[1:]
+		} else if retry != nil {
+			retry = retry[1:]
+			pattern, name = afterStar, retry
+		} else {
+			return false
+		}
+	}
+	return strings.Trim(pattern, "*") == ""
+}
+
+// LiteralBytes is how many of a pattern's first bytes stand for themselves, and so begin every name that fits.
+func LiteralBytes(pattern string) int { return strings.IndexAny(pattern+"*", `*?[\`) }
+
+// fitsEmpty reports whether a pattern matches the empty name. Redis lets no other than these.
+func fitsEmpty[Text string | []byte](pattern Text) bool {
+	return len(pattern) == 0 || len(pattern) == 1 && pattern[0] == '*'
+}
+
+// takeByte reports whether a pattern begins with an element that takes c. It must not begin with a star.
+func takeByte(pattern string, c byte) (rest string, taken bool) {
+	if pattern == "" {
+		return "", false
+	}
+	if first := pattern[0]; first != '?' && first != '[' && first != '\\' { // as most are, and this spares them a byteSet
+		return pattern[1:], first == c
+	}
+	takes, rest := cutElement(pattern)
+	return rest, takes.has(c)
+}
 
 // Pattern is a pattern that has been read once. A pattern may have a megabyte, and a
 // SCAN that walked it at each byte of each name could keep a gateway busy for hours.
@@ -23,7 +71,7 @@ type globStep struct {
 
 // Parse reads as much of a pattern as matters for names of up to longest bytes.
 func Parse(pattern []byte, longest int) *Pattern {
-	g := &Pattern{fitsEmpty: len(pattern) == 0 || string(pattern) == "*"} // Redis lets no other pattern match it
+	g := &Pattern{fitsEmpty: fitsEmpty(pattern)}
 	// With one step more than the longest name, it matches nothing whatever follows.
 	for len(pattern) > 0 && len(g.steps) <= longest {
 		if pattern[0] == '*' {
@@ -85,7 +133,7 @@ func (g *Pattern) Matches(name []byte) bool {
 }
 
 // cutElement reads the first element of a pattern, which is not a star.
-func cutElement(pattern []byte) (takes byteSet, rest []byte) {
+func cutElement[Text string | []byte](pattern Text) (takes byteSet, rest Text) {
 	switch {
 	case pattern[0] == '?':
 		return takes.complement(), pattern[1:]
@@ -99,7 +147,7 @@ func cutElement(pattern []byte) (takes byteSet, rest []byte) {
 }
 
 // cutClass reads up to the closing bracket, or to the end if there is none.
-func cutClass(class []byte) (takes byteSet, rest []byte) {
+func cutClass[Text string | []byte](class Text) (takes byteSet, rest Text) {
 	negated := len(class) > 0 && class[0] == '^'
 	if negated {
 		class = class[1:]

@@ -78,6 +78,14 @@ func Admit(leg Leg, from, to *posting.Terms) Verdict {
 	return Verdict{}
 }
 
+// Loosens reports whether new terms and limits allow anything that the old ones forbade. Another zone may begin a new day, so it counts.
+func Loosens(old, next *Account) bool {
+	was, is := &old.Limits, &next.Limits
+	raised := func(was, is posting.Limit) bool { return was != 0 && (is == 0 || is > was) }
+	return next.Terms.State < old.Terms.State || !old.Terms.Unlimited && (next.Terms.Unlimited || next.Terms.Floor < old.Terms.Floor) ||
+		raised(was.Daily, is.Daily) || raised(was.Monthly, is.Monthly) || raised(was.Ceiling, is.Ceiling) || is.Zone != was.Zone
+}
+
 // Affords reports whether a debit leaves at least the floor available. A debit of zero needs no funds.
 func Affords(t *posting.Terms, available, amount int64) bool {
 	return amount == 0 || t.Unlimited || available >= t.Floor && uint64(available-t.Floor) >= uint64(amount)

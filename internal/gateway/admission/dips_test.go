@@ -19,6 +19,7 @@ type stallingLeader struct {
 	now, ran time.Duration
 	batches  []stallingBatch
 	credit   int
+	relay    relay
 	answered [12]int
 	worst    time.Duration
 }
@@ -53,6 +54,7 @@ func (m *stallingLeader) run(length time.Duration) {
 			m.worst = max(m.worst, m.now-b.sentAt)
 			m.windows[b.shard].Answered(b.commands*commandBytes, b.sentAt, m.now)
 		}
+		m.relay.tick(m.windows[:], m.now)
 		for i := range m.windows {
 			w := &m.windows[i]
 			if m.now%tickEvery == 0 {

@@ -11,10 +11,29 @@ type leaderModel struct {
 	windows  [12]Window
 	capacity int // commands a millisecond
 	floor    time.Duration
+	idle     int // so many of the first shards have no clients
 
 	now     time.Duration
 	batches []modelBatch
 	credit  int
+	relay   relay
+}
+
+// relay tells all windows of the largest, as the leader does. Its news is one greeting old.
+type relay struct{ heard Share }
+
+func (r *relay) tick(windows []Window, now time.Duration) {
+	if now%(100*time.Millisecond) != 0 {
+		return
+	}
+	told := r.heard
+	r.heard = Share{}
+	for i := range windows {
+		windows[i].SetLargest(told)
+		if share := windows[i].Share(); share.Bytes > r.heard.Bytes {
+			r.heard = share
+		}
+	}
 }
 
 type modelBatch struct {
@@ -50,8 +69,12 @@ func (m *leaderModel) run(length time.Duration, wanted int) (worst time.Duration
 			worst = max(worst, m.now-b.sentAt)
 			m.windows[b.shard].Answered(b.commands*commandBytes, b.sentAt, m.now)
 		}
+		m.relay.tick(m.windows[:], m.now)
 		for i := range m.windows {
-			w := &m.windows[i]
+			w, wanted := &m.windows[i], wanted
+			if i < m.idle {
+				wanted = 0
+			}
 			if m.now%(10*time.Millisecond) == 0 {
 				w.tick(wanted > 5, m.now)
 			}
@@ -111,5 +134,35 @@ func TestWindowsThatShareALeaderKeepItsQueueShortAndStarveNoShard(t *testing.T) 
 				t.Fail()
 			}
 		})
+	}
+}
+
+// The other gateways have found that the machine is slow, and keep a queue beyond that. One that was idle meanwhile must find it too.
+func TestAGatewayThatJoinsALongQueueGetsItsShare(t *testing.T) {
+	const shards, measured = 4, 5 * time.Second
+	var shares []int
+	for _, slower := range []time.Duration{120, 165, 220, 300, 450} {
+		for phase := range time.Duration(4) {
+			m := newLeaderModel()
+			m.floor += slower * time.Millisecond
+			m.idle = shards
+			m.overload(20*time.Second + phase*time.Second/4)
+			m.idle = 0
+			m.overload(measured)
+			_, answered := m.overload(measured)
+			shares = append(shares, 100*slices.Min(answered[:])*len(answered)/(m.capacity*int(measured.Milliseconds())))
+		}
+	}
+	if t.Logf("the least shares are %v%%", shares); slices.Min(shares) < 40 {
+		t.Fail()
+	}
+}
+
+func TestAWindowBehindAQueueOfItsOwnDoesNotFollowTheLargest(t *testing.T) {
+	l, s := &link{capacity: 5, floor: modelFloor}, newSource(Writes, 40)
+	s.SetLargest(Share{Bytes: 4 << 20, Delay: Writes.Target})
+	l.run(20*time.Second, s)
+	if l.run(10*time.Second, s); l.worst > l.floor+2*Writes.Target {
+		t.Errorf("a command took %v", l.worst)
 	}
 }

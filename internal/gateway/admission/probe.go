@@ -62,8 +62,9 @@ func (w *Window) followProbe(sentAt, now time.Duration) {
 		w.inherent = min(latency, w.RoundTrip()+mostInherent)
 		if p.limit, p.growsAt, p.inVain = 0, now, latency > p.from*7/8; !p.inVain { // the queue is about to fill again
 			p.growsAt += p.from
-			w.inherent = min(w.inherent, before*3/4)                                            // some of it may be left, and must not raise the horizon
-			w.size = max(min(w.size, 1.5*p.used*float64(w.Horizon())/float64(p.from)), w.least) // it may have had much room to spare
+			w.inherent = min(w.inherent, before*3/4) // some of it may be left, and must not raise the horizon
+			needed := max(1.5*p.used*float64(w.Horizon())/float64(p.from), w.fairSize())
+			w.size = max(min(w.size, needed), w.least) // it may have had much room to spare
 		}
 	}
 }

@@ -20,9 +20,10 @@ type Terms struct {
 }
 
 // The windows share links, stores and cores. Where they compete, the one with the shorter target makes way.
+// The first is a fifth of the shortest timeout that clients are advised to use, and still keeps the leader busy through a slow sync.
 const WriteDelayTarget, ReadDelayTarget = 100 * time.Millisecond, 50 * time.Millisecond
 
-// The terms of the four kinds of window.
+// The terms of the four kinds of window. A start of 512 KiB is about 1,900 payments, which a shard at the peak sends in a round trip or two.
 var (
 	Writes = Terms{Target: WriteDelayTarget, Start: 512 << 10, DipGrowth: 0.25}
 	Reads  = Terms{Target: ReadDelayTarget, Start: 512 << 10}
@@ -34,23 +35,26 @@ var (
 
 const (
 	// LeastWindow is the bytes that each window of a gateway has, however late its answers are.
+	// That is some 120 payments: enough answers to notice a recovery by, and too few to be the cause of a queue.
 	LeastWindow = 32 << 10
 	// A window grows only while a part in headroom of it is used. Otherwise it halves in each halfLife.
+	// So it has room for a burst of four times the load, but an idle one saves up nothing to flood the leader with.
 	headroom, halfLife = 4, time.Second
-	// yieldingGrowth is how long a window that yields takes to grow by its own size.
+	// yieldingGrowth is how long a window that yields takes to grow by its own size. It must be slow: see Yield.
 	yieldingGrowth = 5 * time.Second
 	// The shortest latency rises by one part in floorDrift of the time, so that a path which has become a little longer is not a queue for ever.
 	floorDrift = 4000
-	// distrustFor is how long a late answer counts.
+	// distrustFor is how long a late answer counts. It spans two probes, so a lull in one gives no window its start back.
 	distrustFor = 2 * time.Second
 	// stillAfter is how much longer than usual a path must go without an answer to be out of service.
+	// It equals the least election timeout, so the pause of a failover is not taken for overload.
 	stillAfter = 200 * time.Millisecond
 )
 
 // Window bounds the prices of the commands that are under way, so that the excess waits at the gateway, where it can
 // still be refused with certainty. It aims at what the cluster answers within its horizon, which is a round trip and the
 // target. As in FAST TCP, each round trip takes it half of the way there. While it meets no queue, it doubles.
-// dips.go and probe.go keep it from starving.
+// dips.go, probe.go and share.go keep it from starving.
 type Window struct {
 	Terms
 	size, least float64
@@ -67,6 +71,7 @@ type Window struct {
 
 	probe    probe
 	dips     dips
+	largest  Share
 	probes   bool // it must not starve
 	yields   bool
 	others   time.Duration // see Yield
@@ -178,6 +183,7 @@ func (w *Window) Answered(bytes int, sentAt, now time.Duration) {
 	if w.probes {
 		change = max(change, min(w.change(w.dips.standing(latency), now), w.DipGrowth))
 	}
+	change = max(change, min(w.fairSize()/w.size-1, fairGrowth))
 	if change < 0 || w.usedAt >= sentAt && w.probe.limit == 0 && sentAt > w.probe.growsAt {
 		w.size = max(w.size+change*min(float64(bytes), w.size), w.least)
 	}

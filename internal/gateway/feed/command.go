@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/paging"
+	"holdout/internal/engine/rights"
 	"holdout/internal/posting"
 	"holdout/internal/wire"
 )
@@ -22,11 +24,12 @@ const (
 
 // The errors that Redis has too are in its words, by which clients know them.
 var (
-	errSyntax     = errors.New("ERR syntax error")
-	errNotInteger = errors.New("ERR value is not an integer or out of range")
-	errBadCursor  = errors.New("ERR Invalid stream ID specified as stream command argument")
-	errOnlyStream = errors.New("ERR the only stream is '" + StreamName + "'")
-	errNoGroups   = errors.New("ERR the feed has no consumer groups: keep the last cursor that you have handled, and give it to XREAD")
+	errSyntax      = errors.New("ERR syntax error")
+	errNotInteger  = errors.New("ERR value is not an integer or out of range")
+	errBadCursor   = errors.New("ERR Invalid stream ID specified as stream command argument")
+	errOnlyStream  = errors.New("ERR the only stream is '" + StreamName + "'")
+	errNoGroups    = errors.New("ERR the feed has no consumer groups: keep the last cursor that you have handled, and give it to XREAD")
+	errAllAccounts = errors.New("NOPERM this user may read only some accounts, and so neither the feed nor FIND: use STATEMENT")
 	//lint:ignore ST1005 it is Redis's sentence
 	errUnbalanced = errors.New("ERR Unbalanced XREAD list of streams: for each stream key an ID or '$' must be specified.")
 )
@@ -59,13 +62,14 @@ type Command struct {
 	count     int              // from 1 to wire.MaxPagePostings
 	account   []byte           // the key of a statement's account, or of the reference of a FIND
 	likelyFew bool             // see firstLimit
-	bookmark  *engine.Bookmark // see asOf
+	bookmark  *paging.Bookmark // see asOf
 
 	// The moments of STATEMENT or FIND, whatever its order. Without AFTER, the first is nil.
 	since  *posting.Cursor
 	before posting.Cursor
 
-	newInFifth string // see NewInFifth
+	newInFifth string       // see NewInFifth
+	scope      rights.Scope // see Confine
 
 	afterID []byte // of HOLDS: the key of the id that its page follows, or nil
 
@@ -80,6 +84,21 @@ func (c Command) MayBlock() bool { return c.blocks }
 
 // NewInFifth names the first thing in the command that needs format.Fifth. It is empty if there is none.
 func (c Command) NewInFifth() string { return c.newInFifth }
+
+// Confine gives the error for a command that a user with some patterns may not run. One who may not read
+// every account can ask only about a single account, and is not shown the balances of those that it may not read.
+func (c *Command) Confine(scope rights.Scope) error {
+	switch {
+	case !scope.LimitsReads():
+	case c.account == nil || posting.IsRefKey(c.account):
+		return errAllAccounts
+	case !scope.MayRead(c.account[1:]):
+		return errors.New(string(engine.MayNotRead(c.account[1:]).Text))
+	default:
+		c.scope = scope
+	}
+	return nil
+}
 
 // Parse checks a command, which is given as its name and arguments and has the arity of that name. The text of an error is the reply.
 func Parse(args [][]byte) (Command, error) {

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// sharedPatience is how long a command waits for a shared poll or page, before it asks for itself and under its own deadline.
-	sharedPatience = time.Second
+	// sharedTimeout is how long a command waits for a shared poll or page, before it asks for itself and under its own deadline.
+	sharedTimeout = time.Second
 	// pagesAhead of a reader are fetched, each of its COUNT but of at least leastPage postings.
 	pagesAhead, leastPage = 8, 512
 
@@ -194,7 +194,7 @@ func (f *Feed) cached(c Command, after, head posting.Cursor) iter.Seq[[]wire.Pos
 		if c.end != lastPossible && c.end.Compare(head) < 0 && c.firstLimit() < c.count { // the range ends here
 			ahead = wanted
 		}
-		timeout := time.NewTimer(sharedPatience)
+		timeout := time.NewTimer(sharedTimeout)
 		defer timeout.Stop()
 		for first <= head.Number {
 			f.cache.cover(first, max(first, wanted), max(first, ahead), size)
@@ -261,7 +261,7 @@ func (f *Feed) follow(c Command, client Client) {
 	nextPoll := f.head.watch()
 	defer f.head.unwatch()
 	_, shared := f.after(&c)
-	shared = shared && (upToDate || settled && f.head.awaitPoll(nextPoll, sharedPatience))
+	shared = shared && (upToDate || settled && f.head.awaitPoll(nextPoll, sharedTimeout))
 
 	// Invariant: unless it asks directly first, the command's cursor is a real one, and the head is as recent as the command.
 	for seen := c.start; ; shared = false {

@@ -121,9 +121,9 @@ func (h *head) endPoll(refusal []byte) {
 	}
 }
 
-// awaitPoll reports whether the poll with a number, or a later one, has succeeded within the patience. The caller must be watching.
-func (h *head) awaitPoll(number uint64, patience time.Duration) bool {
-	timer := time.NewTimer(patience)
+// awaitPoll reports whether the poll with a number, or a later one, has succeeded within the limit. The caller must be watching.
+func (h *head) awaitPoll(number uint64, limit time.Duration) bool {
+	timer := time.NewTimer(limit)
 	defer timer.Stop()
 	for {
 		h.mutex.Lock()

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/resp"
 	"holdout/internal/wire"
 )
@@ -55,7 +56,7 @@ func (r *holdsReader) Query() wire.PostingQuery {
 }
 
 func (r *holdsReader) Add(answer *wire.Fetched) (done bool, err error) {
-	if answer.Postings == nil || len(answer.Keys) > r.count || !engine.AllSound(answer.Keys, answer.Values) {
+	if answer.Postings == nil || len(answer.Keys) > r.count || !schema.AllSound(answer.Keys, answer.Values) {
 		return false, errMalformedHolds
 	}
 	if answer.Postings.Status != wire.PageOK {
@@ -69,7 +70,7 @@ func (r *holdsReader) Add(answer *wire.Fetched) (done bool, err error) {
 	taken, last := 0, r.afterID
 	for i, key := range answer.Keys {
 		record := answer.Values[i]
-		if payer, _ := engine.PayerOfHold(key, record); !engine.IsOpenHold(key, record) || !bytes.Equal(payer, r.account) || bytes.Compare(key, last) <= 0 {
+		if payer, _ := schema.PayerOfHold(key, record); !schema.IsOpenHold(key, record) || !bytes.Equal(payer, r.account) || bytes.Compare(key, last) <= 0 {
 			return false, errMalformedHolds
 		}
 		longer := r.version.AppendReply(items, engine.OpenHoldReply(key, record, answer.Times))

@@ -5,6 +5,8 @@ import (
 	"math"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/paging"
+	"holdout/internal/engine/schema"
 	"holdout/internal/posting"
 	"holdout/internal/resp"
 	"holdout/internal/wire"
@@ -38,7 +40,7 @@ func parsePast(account, moment []byte) (c Command, err error) {
 type pastReader struct {
 	account  []byte
 	moment   posting.Cursor
-	bookmark *engine.Bookmark
+	bookmark *paging.Bookmark
 	version  resp.Version
 	reply    engine.Reply
 }
@@ -69,7 +71,7 @@ func (r *pastReader) Add(answer *wire.Fetched) (done bool, err error) {
 			return false, err
 		}
 		r.reply = *refusal
-	case len(answer.Values) != 1 || answer.Values[0] == nil || !engine.Sound(r.account, answer.Values[0]):
+	case len(answer.Values) != 1 || answer.Values[0] == nil || !schema.Sound(r.account, answer.Values[0]):
 		return false, errMalformed
 	default:
 		r.reply = engine.PastAccountReply(r.account, answer.Values[0])

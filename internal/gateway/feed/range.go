@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/paging"
+	"holdout/internal/engine/reach"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/posting"
 	"holdout/internal/resp"
@@ -51,7 +53,7 @@ type rangeReader struct {
 func (c *Command) readsOn() bool { return !c.backward && c.account == nil }
 
 // asOf narrows a command to the postings that there were at a bookmark, if it has one.
-func (c Command) asOf(b *engine.Bookmark) Command {
+func (c Command) asOf(b *paging.Bookmark) Command {
 	switch c.bookmark = b; {
 	case b == nil:
 	case c.backward && c.start.Compare(b.Last) > 0:
@@ -139,7 +141,7 @@ func refusalOf(answer *wire.Fetched) (*engine.Reply, error) {
 	case wire.PageNoAccount:
 		return &replyNoAccount, nil
 	case wire.PageDisputed:
-		return &engine.ReplyDisputed, nil
+		return &reach.ReplyDisputed, nil
 	}
 	return nil, errMalformed
 }
@@ -206,7 +208,7 @@ func (r *rangeReader) add(p *posting.Posting) (full bool, err error) {
 	if beyondEnd > 0 {
 		return true, nil
 	}
-	longer := appendPosting(r.text, p)
+	longer := appendPosting(r.text, p, r.scope)
 	if len(longer) > maxReplyBytes {
 		return true, nil
 	}

@@ -3,6 +3,7 @@ package feed
 import (
 	"strconv"
 
+	"holdout/internal/engine/rights"
 	"holdout/internal/posting"
 	"holdout/internal/resp"
 )
@@ -11,7 +12,8 @@ import (
 //
 // This is most of what a reader of the feed costs. So the names are constants in their final spelling, and numbers
 // are formatted where they stay. posting.Fields is the plain definition of the pairs, and a test compares the two.
-func appendPosting(b []byte, p *posting.Posting) []byte {
+// It leaves out the balances of an account that the reader may not read.
+func appendPosting(b []byte, p *posting.Posting, reader rights.Scope) []byte {
 	from, to, terms := p.Kind.ChangesFrom(), p.Kind.ChangesTo(), p.Kind == posting.Open || p.Kind == posting.Alter
 	var cursor [41]byte
 	b = append(resp.AppendBulk(append(b, "*2\r\n"...), p.Cursor.Append(cursor[:0])), "*00\r\n"...)
@@ -38,11 +40,11 @@ func appendPosting(b []byte, p *posting.Posting) []byte {
 		b = resp.AppendBulk(append(b, "$5\r\nfloor\r\n"...), p.To.Terms.AppendFloor(cursor[:0]))
 		b, pairs = resp.AppendBulk(append(b, "$5\r\nstate\r\n"...), p.To.Terms.State.String()), pairs+2
 	}
-	if from {
+	if from && (reader == "" || reader.MayRead(p.From.Name)) {
 		b = appendDecimal(append(b, "$14\r\nfrom_available\r\n"...), p.From.Available)
 		b, pairs = appendDecimal(append(b, "$9\r\nfrom_held\r\n"...), p.From.Held), pairs+2
 	}
-	if to {
+	if to && (reader == "" || reader.MayRead(p.To.Name)) {
 		b = appendDecimal(append(b, "$12\r\nto_available\r\n"...), p.To.Available)
 		b, pairs = appendDecimal(append(b, "$7\r\nto_held\r\n"...), p.To.Held), pairs+2
 	}

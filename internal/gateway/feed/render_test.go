@@ -26,7 +26,7 @@ func TestAPostingIsSpelledAsItsFieldsAre(t *testing.T) {
 				}
 				want := respclient.AppendCommand(respclient.AppendCommand(nil, p.Cursor), words...)
 				want[1] = '2' // the entry is the cursor and the list
-				if got := appendPosting(nil, p); string(got) != string(want) {
+				if got := appendPosting(nil, p, ""); string(got) != string(want) {
 					t.Fatalf("got %q, want %q", got, want)
 				}
 			}

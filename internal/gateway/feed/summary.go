@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/paging"
 	"holdout/internal/posting"
 	"holdout/internal/resp"
 	"holdout/internal/wire"
@@ -18,7 +19,7 @@ type summaryReader struct {
 	times  engine.Times // of the first page
 }
 
-func newSummaryReader(c Command, version resp.Version, b *engine.Bookmark) *summaryReader {
+func newSummaryReader(c Command, version resp.Version, b *paging.Bookmark) *summaryReader {
 	return &summaryReader{oldest: rangeReader{Command: Command{end: lastPossible, count: 1}.asOf(b), version: version}, verb: c.verb}
 }
 

@@ -32,7 +32,7 @@ func testTurns(t *testing.T) {
 	time.Sleep(time.Second)
 	r.post(legs)
 	small.Wait()
-	if time.Sleep(2 * sharedPatience); answered.Load() > 0 {
+	if time.Sleep(2 * sharedTimeout); answered.Load() > 0 {
 		t.Errorf("%d large replies were rendered out of turn", answered.Load())
 	}
 	r.takeQueries()

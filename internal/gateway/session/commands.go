@@ -30,7 +30,7 @@ type subcommands struct {
 
 var (
 	ofClient = &subcommands{
-		arities: map[string]int{"id": 2, "getname": 2, "info": 2, "list": 2, "setname": 3, "setinfo": 4, "tracking": -3, "caching": 3},
+		arities: map[string]int{"id": 2, "getname": 2, "info": 2, "list": 2, "setname": 3, "setinfo": 4, "tracking": -3, "caching": 3, "report": 3},
 		hint:    "Try CLIENT ID, GETNAME, SETNAME, SETINFO, INFO, LIST or TRACKING.",
 	}
 	ofCluster = &subcommands{

@@ -62,6 +62,7 @@ type connection struct {
 	found        bool          // its input has been, since the gateway first heard the log's time
 	unread       unread
 	dates        inputDates
+	refusal      []byte // the reply to the present command, if the trail must have it
 	client       Presence
 	peeked       chan peeked // see watchForEnd
 }
@@ -138,7 +139,9 @@ func (c *connection) readCommands(s *session) (more bool) {
 			c.await(c.count - 1)
 		}
 		if err == nil {
-			s.handle(args)
+			if s.handle(args); c.refusal != nil {
+				s.recordRefusal(args)
+			}
 		} else if err == syscall.EAGAIN {
 			return true
 		} else if limit, ok := errors.AsType[resp.LimitError](err); ok {
@@ -243,7 +246,9 @@ func (c *connection) excuse(since time.Duration) {
 
 // answer stages the request whose reply is that of the present command.
 func (c *connection) answer(r *Request) {
-	r.Answers = c.handled + 1
+	if r.Answers = c.handled + 1; isRefusal(r.Text) {
+		c.refusal = r.Text
+	}
 	c.stage(r)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/paging"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/wire"
 )
@@ -50,12 +51,12 @@ func (s *session) dbsize(args [][]byte) {
 
 // count goes on with a sample, and makes the result the gateway's latest.
 func (s scanner) count(from uint64, before sample) *upstream.PageQuery {
-	options := engine.Scan{Count: min(SampleKeys+1-int(before.keys)+before.dead, SampleKeys)}
+	options := paging.Scan{Count: min(SampleKeys+1-int(before.keys)+before.dead, SampleKeys)}
 	if int(before.keys)+before.dead < fewKeys {
 		options.Count = fewKeys
 	}
 	return s.query(from, options, func(page *wire.Fetched) (*upstream.PageQuery, engine.Reply) {
-		keys, expiring, valueBytes := engine.CountKeys(page.Keys, page.Values, page.Time)
+		keys, expiring, valueBytes := paging.CountKeys(page.Keys, page.Values, page.Time)
 		count := keyCount{before.keys + keys, before.expiring + expiring}
 		if page.Next != 0 {
 			seen := sample{count, before.dead + len(page.Keys) - int(keys), before.bytes + valueBytes, before.pagesLeft - 1}

@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/auth/users"
 	"holdout/internal/engine"
+	"holdout/internal/engine/rights"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/net/preauth"
 	"holdout/internal/net/socket"
@@ -25,6 +26,7 @@ const (
 	errNoLogin      = "NOAUTH Authentication required."
 	errHelloNoLogin = "NOAUTH HELLO needs a login first, or one of its own: HELLO 3 AUTH user secret"
 	errReadOnly     = "NOPERM this user may only read"
+	errListsAll     = "NOPERM this user may read only some accounts, and so may not list them all"
 )
 
 // Login is who a session's client is.
@@ -119,6 +121,9 @@ func (s *session) authorize(command engine.Command) (engine.Command, error) {
 
 func (l *Login) onlyReads() bool { return l.user.Role <= users.ReadOnly }
 
+// scope is the accounts to which the user is confined.
+func (l *Login) scope() rights.Scope { return l.user.Rights.Scope }
+
 // auth answers AUTH [user] secret. A failure leaves the session as it was.
 func (s *session) auth(args [][]byte) engine.Reply {
 	given := users.Login{Name: "default", Secret: string(args[len(args)-1])}
@@ -129,11 +134,11 @@ func (s *session) auth(args [][]byte) engine.Reply {
 	case len(args) > 3:
 		return replySyntax
 	case s.service.Config.Keys != nil:
-		return s.logIn(given)
+		return s.recordLogin(given.Name, s.logIn(given))
 	case len(args) == 2: // from here on, as a Redis without a password
 		return engine.Error("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
 	case given.Name != anyone.Name:
-		return replyWrongUser
+		return s.recordLogin(given.Name, replyWrongUser)
 	}
 	return engine.OK
 }
@@ -144,8 +149,13 @@ func (s *session) logIn(given users.Login) engine.Reply {
 	}
 	list := s.service.Config.Keys.Users()
 	user := list.CheckOn(s.secured.ConnectionState(), given)
+	if layout := s.service.Config.Layout; !user.MayLogIn(layout.Current().Format) {
+		if refusal := s.service.lacksFifth("a user with rights"); !user.MayLogIn(layout.Current().Format) { // it may have heard a leader meanwhile
+			return refusal
+		}
+	}
 	if user.Role >= users.ReadOnly {
-		s.user, s.admitted, s.signature = user, &users.Admitted{User: user, List: list}, engine.NewLogin(user.Name, user.Role == users.Payments)
+		s.user, s.admitted, s.signature = user, &users.Admitted{User: user, List: list}, engine.NewLogin(user.Name, user.Role == users.Payments).With(user.Rights)
 		s.Pending.Leave()
 		return engine.OK
 	}

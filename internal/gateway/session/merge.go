@@ -54,6 +54,9 @@ func (s *session) merge(args [][]byte) bool {
 		if cost += each + len(name); cost > upstream.OrdinaryBytes/2 || len(name) > engine.MaxNameBytes {
 			return false
 		}
+		if scope := s.scope(); scope != "" && !gets && !scope.MayRead(name) { // only handle can refuse one command by itself
+			return false
+		}
 	}
 	came := c.dates.ofCommand(c.commands.Unparsed(), c.came)
 	if b.cost+cost > upstream.OrdinaryBytes || came != b.came || gets != b.gets {

@@ -16,6 +16,9 @@ var pastAccount = localCommand{name: "account", arity: 4, act: (*session).readPo
 // readPostings handles the commands of package feed.
 func (s *session) readPostings(args [][]byte) {
 	command, err := feed.Parse(args)
+	if err == nil {
+		err = command.Confine(s.scope())
+	}
 	if err != nil {
 		s.reject(err.Error())
 		return

@@ -7,6 +7,8 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/paging"
+	"holdout/internal/engine/reach"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/resp"
 	"holdout/internal/wire"
@@ -21,12 +23,18 @@ const mostPages = 8
 //
 // A page ends with its store. While it has found nothing it goes on to the next,
 // so that a person who types SCAN 0 is not led to think that there are no keys.
-func (s *session) scan(args [][]byte) { s.listNames(args, engine.ParseScan) }
+func (s *session) scan(args [][]byte) { s.listNames(args, paging.ParseScan) }
 
 // accounts answers ACCOUNTS, whose cursor is the top of a hash too: see the stores' scanAccounts.
-func (s *session) accounts(args [][]byte) { s.listNames(args, engine.ParseAccounts) }
+func (s *session) accounts(args [][]byte) {
+	if s.scope().LimitsReads() {
+		s.reject(errListsAll)
+	} else {
+		s.listNames(args, paging.ParseAccounts)
+	}
+}
 
-func (s *session) listNames(args [][]byte, parse func([][]byte) (engine.Scan, error)) {
+func (s *session) listNames(args [][]byte, parse func([][]byte) (paging.Scan, error)) {
 	options, err := parse(args)
 	if err != nil {
 		s.reject(err.Error())
@@ -39,7 +47,7 @@ func (s *session) listNames(args [][]byte, parse func([][]byte) (engine.Scan, er
 // forwardScan has the present command answered by its first query and those that follow from it.
 func (s *session) forwardScan(args [][]byte, first *upstream.PageQuery, memory int) {
 	if s.scanner().isDisputed(first) {
-		s.reply(engine.ReplyDisputed)
+		s.reply(reach.ReplyDisputed)
 		return
 	}
 	question := sha256.New()
@@ -70,7 +78,7 @@ func (s scanner) isDisputed(q *upstream.PageQuery) bool {
 }
 
 // query asks for one page. Its step gives the next query, or else the reply.
-func (s scanner) query(from uint64, options engine.Scan, step func(*wire.Fetched) (*upstream.PageQuery, engine.Reply)) *upstream.PageQuery {
+func (s scanner) query(from uint64, options paging.Scan, step func(*wire.Fetched) (*upstream.PageQuery, engine.Reply)) *upstream.PageQuery {
 	layout := s.service.Config.Layout
 	before := layout.Current()
 	scan := wire.Scan{From: from, Limit: options.Count, Accounts: options.Accounts}
@@ -82,13 +90,13 @@ func (s scanner) query(from uint64, options engine.Scan, step func(*wire.Fetched
 			if !s.isDisputed(next) {
 				return next, nil
 			}
-			reply = engine.ReplyDisputed
+			reply = reach.ReplyDisputed
 		}
 		return nil, s.version.AppendReply(nil, reply)
 	}}
 }
 
-func (s scanner) list(from uint64, options engine.Scan, pagesLeft int) *upstream.PageQuery {
+func (s scanner) list(from uint64, options paging.Scan, pagesLeft int) *upstream.PageQuery {
 	return s.query(from, options, func(page *wire.Fetched) (*upstream.PageQuery, engine.Reply) {
 		if pagesLeft > 1 && len(page.Keys) == 0 && page.Next != 0 {
 			return s.list(page.Next, options, pagesLeft-1), engine.Reply{}

@@ -22,13 +22,13 @@ import (
 )
 
 const (
-	// Patience is how long a gateway may take to answer. Much less would take a busy
+	// Timeout is how long a gateway may take to answer. Much less would take a busy
 	// one for dead, and the reconnects of its clients would only add to the load.
-	Patience = 500 * time.Millisecond
+	Timeout = 500 * time.Millisecond
 	// freshFor lets many clients share one probe.
 	freshFor = 25 * time.Millisecond
 	// suspectFor is how long after it began a probe that timed out still speaks against its gateway.
-	suspectFor = 3 * Patience
+	suspectFor = 3 * Timeout
 	// settled is how long a gateway must have taken writes before it is preferred to one that
 	// takes none. After a failover all find the leader within moments, and nobody should move.
 	settled = time.Second
@@ -59,7 +59,7 @@ type Siblings struct {
 
 type probe struct {
 	began time.Time // by the timers, or a gateway whose clock has stopped would never ask again
-	// suspect is set if a recent probe ran out of patience. Then nobody waits for this one.
+	// suspect is set if a recent probe timed out. Then nobody waits for this one.
 	suspect bool
 
 	done     chan struct{} // closed once the rest is set
@@ -72,7 +72,7 @@ func New(ask func(context.Context, cluster.Process) Health) *Siblings {
 	return &Siblings{ask: ask, probes: map[cluster.Process]*probe{}}
 }
 
-// Choose picks one of the gateways for a client's host, within Patience. It reports false if none is fit.
+// Choose picks one of the gateways for a client's host, within Timeout. It reports false if none is fit.
 func (s *Siblings) Choose(gateways []cluster.Process, host string) (chosen cluster.Process, ok bool) {
 	rank := func(p cluster.Process) uint64 { return xxhash.Sum64String(host + " " + string(p)) }
 	ranked := slices.SortedFunc(slices.Values(gateways), func(a, b cluster.Process) int { return cmp.Compare(rank(a), rank(b)) })
@@ -100,7 +100,7 @@ func (s *Siblings) Choose(gateways []cluster.Process, host string) (chosen clust
 	return chosen, chosen != ""
 }
 
-// Of is the health of one gateway, within Patience.
+// Of is the health of one gateway, within Timeout.
 func (s *Siblings) Of(gateway cluster.Process) Health {
 	return s.probe([]cluster.Process{gateway})[0].await()
 }
@@ -123,7 +123,7 @@ func (s *Siblings) probe(gateways []cluster.Process) []*probe {
 }
 
 func (s *Siblings) run(p *probe, gateway cluster.Process) {
-	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
 	p.health = s.ask(ctx, gateway)
 	p.timedOut = ctx.Err() != nil && !p.health.Accepting

@@ -46,7 +46,7 @@ func (e *entry) set(change func()) {
 	e.mutex.Lock()
 	change()
 	e.mutex.Unlock()
-	time.Sleep(Patience)
+	time.Sleep(Timeout)
 	synctest.Wait()
 }
 
@@ -104,7 +104,7 @@ func TestASilentGatewayIsWaitedForOnceAndTakenBack(t *testing.T) {
 		e := newEntry()
 		own := e.choice("a")
 		e.set(func() { e.silent = own })
-		for _, want := range []time.Duration{Patience, 0, 0} {
+		for _, want := range []time.Duration{Timeout, 0, 0} {
 			began := time.Now()
 			if now := e.choice("a"); now == own || time.Since(began) != want {
 				t.Errorf("got %s after %v, want another after %v", now, time.Since(began), want)

@@ -1,11 +1,12 @@
 package upstream
 
 import (
-	"holdout/internal/logpos"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
+	"holdout/internal/logpos"
 	"holdout/internal/wire"
 )
 
@@ -23,9 +24,9 @@ const whyUndecided = "a key's deadline has come, and the log has not yet decided
 // It is never repeated. When it fails, its connections take back all
 // their reads and dispatch them afresh, which keeps them in order.
 type attempt struct {
-	tickets    []Ticket
+	handles    []Handle
 	reads      int              // of clients, that those stand for
-	commands   []engine.Command // one for each ticket; nil for a page
+	commands   []engine.Command // one for each handle; nil for a page
 	records    *engine.Table    // nil for a page
 	users      int64            // as in the Read
 	term       logpos.Term
@@ -41,7 +42,7 @@ type attempt struct {
 	begun      bool         // some store has answered
 	at         logpos.Index // of the records so far
 	sentAt     time.Duration
-	patience   time.Duration
+	timeout    time.Duration
 	retryAt    time.Duration // set once it is known to have failed
 
 	heldUntil    time.Duration // see noteTakeover
@@ -54,7 +55,7 @@ type attempt struct {
 
 // live is the attempt with an id, or nil if that is over.
 func (s *Reads) live(id uint64) *attempt {
-	if n := id - s.firstID; n >= s.attempts.Head && n < s.attempts.Tail && s.attempts.At(n).tickets != nil {
+	if n := id - s.firstID; n >= s.attempts.Head && n < s.attempts.Tail && s.attempts.At(n).handles != nil {
 		return s.attempts.At(n)
 	}
 	return nil
@@ -104,8 +105,8 @@ func (s *Reads) fetched(m *wire.Fetched) {
 // refund does not wait for the round, which is in no queue of reads. When that takes longer, a voter has died, and holding reads back would not help.
 func (s *Reads) refund(a *attempt) {
 	back := refund{sentAt: a.sentAt, now: s.router.now()}
-	for i := range a.tickets {
-		back.add(&a.tickets[i])
+	for i := range a.handles {
+		back.add(&a.handles[i])
 	}
 	back.end()
 }
@@ -127,14 +128,14 @@ func (a *attempt) add(m *wire.Fetched) bool {
 		a.begun, a.at, a.mark = true, m.At, m.Mark
 	}
 	if a.records == nil {
-		return m.At == a.at && engine.AllSound(m.Keys, m.Values)
+		return m.At == a.at && schema.AllSound(m.Keys, m.Values)
 	}
 	keys := a.records.Keys()
 	if m.At != a.at || len(m.Slots) != len(m.Values) {
 		return false
 	}
 	for i, slot := range m.Slots {
-		if int(slot) >= len(keys) || !engine.Sound(keys[slot], m.Values[i]) {
+		if int(slot) >= len(keys) || !schema.Sound(keys[slot], m.Values[i]) {
 			return false
 		}
 		a.records.Set(slot, m.Values[i])
@@ -177,13 +178,13 @@ func (s *Reads) evaluate(a *attempt) {
 		s.evaluateScan(a)
 		return
 	}
-	commands, records, last, replies := a.commands, a.records, a.last, make([]engine.Reply, len(a.tickets))
-	presents, fetched, tickets := a.presents(), a.fetched, a.tickets
+	commands, records, last, replies := a.commands, a.records, a.last, make([]engine.Reply, len(a.handles))
+	presents, fetched, handles := a.presents(), a.fetched, a.handles
 	var outdated []int
 	s.aside(last.ID, s.heavy || a.reads >= manyReads, func() {
 		for i, c := range commands {
 			evaluate := engine.Evaluate
-			if tickets[i].Merged > 0 {
+			if handles[i].Merged > 0 {
 				evaluate = engine.EvaluatePacked
 			}
 			var stale bool
@@ -195,23 +196,23 @@ func (s *Reads) evaluate(a *attempt) {
 	}, func(a *attempt) {
 		unfinished, others := a.follow(outdated)
 		for _, i := range others {
-			switch t := a.tickets[i]; {
+			switch t := a.handles[i]; {
 			case !t.live():
-			case len(a.tickets) == 1 && !t.call().FitsLog():
+			case len(a.handles) == 1 && !t.call().FitsLog():
 				s.fail(a, whyUndecided)
 				return
 			default:
 				t.Connection.DivertReads()
 			}
 		}
-		for i, t := range a.tickets {
+		for i, t := range a.handles {
 			switch r := t.call(); {
 			case r == nil:
 			case unfinished[i]:
-				t.Connection.Unfinished(&a.tickets[i])
+				t.Connection.Unfinished(&a.handles[i])
 			default:
 				r.At = a.at
-				t.Connection.Complete(&a.tickets[i], &replies[i])
+				t.Connection.Complete(&a.handles[i], &replies[i])
 			}
 		}
 		s.end(a)
@@ -226,7 +227,7 @@ func (a *attempt) follow(outdated []int) (unfinished map[int]bool, others []int)
 	}
 	unfinished = map[int]bool{}
 	for _, i := range outdated {
-		if r := a.tickets[i].call(); r != nil && r.Followed == nil {
+		if r := a.handles[i].call(); r != nil && r.Followed == nil {
 			if r.Followed = engine.Missing(a.commands[i:i+1], a.records); r.Followed != nil {
 				unfinished[i] = true
 				continue
@@ -240,8 +241,8 @@ func (a *attempt) follow(outdated []int) (unfinished map[int]bool, others []int)
 // presents gives, for each read, the earliest present that any of its attempts has been told. Each is from after its arrival.
 // A local read has that of its probe instead. While the log pauses, a position that lacks no write can be many seconds old.
 func (a *attempt) presents() []engine.Time {
-	presents := make([]engine.Time, len(a.tickets))
-	for i, t := range a.tickets {
+	presents := make([]engine.Time, len(a.handles))
+	for i, t := range a.handles {
 		if a.site != "" {
 			presents[i] = max(a.last.Time, a.present)
 		} else if r := t.call(); r != nil {
@@ -256,18 +257,18 @@ func (a *attempt) presents() []engine.Time {
 
 // tooLarge asks again a command at a time, to find whether any is too large by itself.
 func (s *Reads) tooLarge(a *attempt) {
-	first := a.tickets[0]
+	first := a.handles[0]
 	switch r := first.call(); {
 	case r == nil:
 	case r.Page != nil:
 		r.Page.Limit = max(1, r.Page.Limit/2)
-	case len(a.tickets) == 1:
+	case len(a.handles) == 1:
 		r.At = max(first.Connection.LastRead(), a.last.At)
-		first.Connection.Complete(&a.tickets[0], &engine.ReplyTooLarge)
+		first.Connection.Complete(&a.handles[0], &engine.ReplyTooLarge)
 		s.end(a)
 		return
 	}
-	for _, t := range a.tickets {
+	for _, t := range a.handles {
 		if r := t.call(); r != nil {
 			r.Need = engine.Need{Longest: max(r.Need.Longest, LeastGuess), Total: max(r.Need.Total, maxBatchBytes)} // so each fills an attempt
 		}
@@ -277,7 +278,7 @@ func (s *Reads) tooLarge(a *attempt) {
 
 // retry ends an attempt, and counts that many timeouts against its connections.
 func (s *Reads) retry(a *attempt, timeouts int) {
-	for _, t := range a.tickets {
+	for _, t := range a.handles {
 		if t.call() != nil {
 			t.Connection.RetryReads(timeouts)
 			s.router.counts.ReadRetries++
@@ -287,8 +288,8 @@ func (s *Reads) retry(a *attempt, timeouts int) {
 }
 
 func (s *Reads) end(a *attempt) {
-	for i := range a.tickets {
-		a.tickets[i].release()
+	for i := range a.handles {
+		a.handles[i].release()
 	}
 	s.commands, s.bytes = s.commands-a.reads, s.bytes-a.bytes
 	*a = attempt{}

@@ -51,14 +51,14 @@ type Connection interface {
 	Call(number uint64, epoch uint32) *Call
 	// Turns returns nil unless the epoch is the present one.
 	Turns(epoch uint32) *Turns
-	// Resolve tells that the stream will not execute the ticket's command from now on. The ticket may have lapsed.
-	Resolve(*Ticket)
-	// Complete delivers the cluster's reply. The ticket may have lapsed.
-	Complete(*Ticket, *engine.Reply)
+	// Resolve tells that the stream will not execute the handle's command from now on. The handle may have lapsed.
+	Resolve(*Handle)
+	// Complete delivers the cluster's reply. The handle may have lapsed.
+	Complete(*Handle, *engine.Reply)
 	// Unfinished tells that a read has learned what to fetch next, and must be sent again.
-	Unfinished(*Ticket)
-	// GiveUp tells that no reply will come. The ticket may have lapsed.
-	GiveUp(t Ticket, reason string)
+	Unfinished(*Handle)
+	// GiveUp tells that no reply will come. The handle may have lapsed.
+	GiveUp(t Handle, reason string)
 	// RetryReads takes back all reads, to send them again in order, and counts so many timeouts.
 	RetryReads(timeouts int)
 	// DivertReads takes back all reads, and sends them through the stream, because the read path cannot answer one of them.
@@ -72,8 +72,8 @@ type Connection interface {
 	Present() bool
 }
 
-// Ticket is how a path refers to a call. It lapses when the call is answered or taken back.
-type Ticket struct {
+// Handle is how a path refers to a call. It lapses when the call is answered or taken back.
+type Handle struct {
 	Connection Connection
 	Number     uint64
 	Epoch      uint32 // rises whenever the connection takes its calls back
@@ -91,22 +91,22 @@ type Ticket struct {
 	original *Original // once retries can join it
 }
 
-// commandsOf counts the clients' commands that some tickets stand for.
-func commandsOf(tickets []Ticket) int {
-	commands := len(tickets)
-	for i := range tickets {
-		commands += int(tickets[i].Merged)
+// commandsOf counts the clients' commands that some handles stand for.
+func commandsOf(handles []Handle) int {
+	commands := len(handles)
+	for i := range handles {
+		commands += int(handles[i].Merged)
 	}
 	return commands
 }
 
-// line is the tickets that wait to be sent on a path.
+// line is the handles that wait to be sent on a path.
 type line struct {
-	fifo.Queue[Ticket]
+	fifo.Queue[Handle]
 	commands int // that they stand for
 }
 
-func (l *line) Push(t Ticket) {
+func (l *line) Push(t Handle) {
 	*l.PushZero() = t
 	l.commands += 1 + int(t.Merged)
 }
@@ -116,34 +116,34 @@ func (l *line) Pop() {
 	l.Queue.Pop()
 }
 
-func (l *line) Take(n int) (tickets []Ticket, commands int) {
-	tickets = l.Queue.Take(n)
-	commands = commandsOf(tickets)
+func (l *line) Take(n int) (handles []Handle, commands int) {
+	handles = l.Queue.Take(n)
+	commands = commandsOf(handles)
 	l.commands -= commands
-	return tickets, commands
+	return handles, commands
 }
 
-// call is nil once the ticket has lapsed.
-func (t *Ticket) call() *Call { return t.Connection.Call(t.Number, t.Epoch) }
+// call is nil once the handle has lapsed.
+func (t *Handle) call() *Call { return t.Connection.Call(t.Number, t.Epoch) }
 
-func (t Ticket) live() bool { return t.call() != nil }
+func (t Handle) live() bool { return t.call() != nil }
 
-// release gives back the room of a ticket that has had no answer in time, if it still has any.
-func (t *Ticket) release() {
+// release gives back the room of a handle that has had no answer in time, if it still has any.
+func (t *Handle) release() {
 	if t.Window != nil {
 		t.Window.Add(-int(t.Bytes))
 		t.Window = nil
 	}
 }
 
-// refund gives back the room of answered tickets. It sums those of one window, since a batch seldom has others.
+// refund gives back the room of answered handles. It sums those of one window, since a batch seldom has others.
 type refund struct {
 	window      *admission.Window
 	bytes       int
 	sentAt, now time.Duration
 }
 
-func (r *refund) add(t *Ticket) {
+func (r *refund) add(t *Handle) {
 	if t.Window == nil {
 		return
 	}
@@ -160,8 +160,10 @@ func (r *refund) end() {
 	r.bytes = 0
 }
 
-func (t *Ticket) resolve() { t.Connection.Resolve(t) }
+func (t *Handle) resolve() { t.Connection.Resolve(t) }
 
+// A batch runs as a whole, so these bound how long it keeps other gateways waiting: about a millisecond of the executor.
+// A message costs as much as a hundred commands, so larger batches would save less than a tenth. The bytes are those that close an entry.
 const (
 	MaxBatchCommands = 1024
 	maxBatchBytes    = 256 << 10 // of their prices; passed by at most one command

@@ -6,7 +6,7 @@ import (
 
 // Invariant: nothing that the stores say reaches a client until a round, sent
 // after the read arrived, has confirmed the term of the leader that named the position.
-// A read with a bookmark, or a scan behind its stand-in, needs no round: the release of that entry has confirmed it, and no attempt is answered from before there.
+// A read with a bookmark, or a scan behind its placeholder, needs no round: the release of that entry has confirmed it, and no attempt is answered from before there.
 
 // ask starts a round, or joins the one that is about to leave.
 func (s *Reads) ask() (round uint64) {
@@ -32,7 +32,7 @@ func (s *Reads) confirmByLog(a *attempt) {
 	if !s.router.logs.heardSince(s.router.leader.Log, a.sentAt+a.fetchedIn+readquorum.AskAgain) {
 		return
 	}
-	for _, t := range a.tickets {
+	for _, t := range a.handles {
 		if r := t.call(); r != nil && s.router.leader.takesWrites() {
 			s.router.counts.ReadRetries++
 			t.Connection.DivertReads()
@@ -49,7 +49,7 @@ func (s *Reads) wantsAnotherRound(a *attempt) bool {
 	return a.last != nil && now >= s.askedAt+readquorum.AskAgain && leader.Known()
 }
 
-// noteTakeover keeps an attempt's patience from running while its leader is taking over. That leader holds
+// noteTakeover keeps an attempt's timeout from running while its leader is taking over. That leader holds
 // the read until its first entry is released, so asking again would only double its backlog.
 // A takeover that was interrupted has dropped the read, and does not count again.
 func (s *Reads) noteTakeover(a *attempt) {

@@ -17,9 +17,9 @@ func (c *reader) RetryReads(int) { c.retried = true }
 func (c *reader) DivertReads()   { c.diverted = true }
 
 func (r *rig) sendRead() *reader {
-	c, ticket := &reader{rig: r}, r.ticket("GET", "k")
-	ticket.Connection = c
-	r.Reads.Add(ticket)
+	c, handle := &reader{rig: r}, r.handle("GET", "k")
+	handle.Connection = c
+	r.Reads.Add(handle)
 	r.Flush()
 	return c
 }
@@ -38,7 +38,7 @@ func TestOnlyALivingLeaderHasUnconfirmedReadsSentThroughItsLog(t *testing.T) {
 		c := r.sendRead()
 		read := lastSent[*wire.Read](r)
 		r.Receive("ash/store-0", &wire.Fetched{ID: read.ID, Term: read.Term, At: 1, Slots: []uint32{0}, Values: [][]byte{nil}})
-		r.pass(minPatience, func() {
+		r.pass(minTimeout, func() {
 			if alive {
 				r.Receive("ash/log", &wire.Standing{Term: 1, Leading: true})
 			}
@@ -55,11 +55,11 @@ func TestAReadIsNotRepeatedWhileANewLeaderHoldsIt(t *testing.T) {
 	leading := func() { r.Receive("chi/log", &wire.Standing{Term: 2, Leading: true}) }
 	opening()
 	c := r.sendRead()
-	r.pass(3*minPatience, opening)
-	if r.pass(minPatience/2, leading); c.retried {
+	r.pass(3*minTimeout, opening)
+	if r.pass(minTimeout/2, leading); c.retried {
 		t.Fatal("the read was repeated before the new leader had time to answer it")
 	}
-	if r.pass(minPatience/2, opening); !c.retried {
+	if r.pass(minTimeout/2, opening); !c.retried {
 		t.Error("a second takeover keeps a lost read from being repeated")
 	}
 }

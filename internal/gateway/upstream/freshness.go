@@ -65,12 +65,12 @@ func (l *LocalReads) tickProbes() {
 	}
 	p := &probe{local: l, call: Call{Command: engine.Constant(engine.OK)}, began: now, beganByTimers: time.Now(), sites: slices.Clone(l.sites)}
 	l.probes, l.probeAt = append(l.probes, p), now+longestProbeGap
-	l.router.Reads.Add(Ticket{Connection: p})
+	l.router.Reads.Add(Handle{Connection: p})
 	l.router.shard.Wake()
 }
 
 // Complete takes all that the gateway has answered from, which has just come to include the probe's own position.
-func (p *probe) Complete(*Ticket, *engine.Reply) {
+func (p *probe) Complete(*Handle, *engine.Reply) {
 	p.at = p.local.router.Answered()
 	p.local.choose()
 }
@@ -86,10 +86,10 @@ func (p *probe) Call(uint64, uint32) *Call {
 func (p *probe) RetryReads(int) { p.dropped, p.local.probeAt = true, 0 }
 
 func (p *probe) DivertReads()           { p.dropped = true }
-func (p *probe) GiveUp(Ticket, string)  { p.dropped = true }
+func (p *probe) GiveUp(Handle, string)  { p.dropped = true }
 func (p *probe) Turns(uint32) *Turns    { return nil }
-func (p *probe) Unfinished(*Ticket)     {}
-func (p *probe) Resolve(*Ticket)        {}
+func (p *probe) Unfinished(*Handle)     {}
+func (p *probe) Resolve(*Handle)        {}
 func (p *probe) ReadTimeouts() int      { return 0 }
 func (p *probe) LastRead() logpos.Index { return 0 }
 func (p *probe) Present() bool          { return true }

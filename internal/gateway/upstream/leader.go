@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	// HelloEvery is a fifth of Silence, so that a few lost or late greetings do not cost a gateway its leader.
 	HelloEvery = 100 * time.Millisecond
 	// Silence is how long a log's last status is believed. A cut sends no reset,
 	// so this is the only way to learn of one.

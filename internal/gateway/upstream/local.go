@@ -15,8 +15,8 @@ const (
 	// keepAsking is for how long offers are still asked for after the last connection in READONLY has closed.
 	// A client that connects for each request then gets local reads too.
 	keepAsking = time.Minute
-	// localPatience is how long a local read waits, beyond three of its usual round trips.
-	localPatience = 100 * time.Millisecond
+	// localTimeout is how long a local read waits, beyond three of its usual round trips.
+	localTimeout = 100 * time.Millisecond
 	// avoidFor is how long a site is passed over after it has failed a read.
 	avoidFor = time.Second
 	// localTries is how often a read is tried locally before it becomes an ordinary one.
@@ -153,12 +153,12 @@ func (l *LocalReads) proofFor(s *localSite, now time.Duration) (proof wire.Local
 // address makes a read a local one, and returns the log to send it to.
 func (l *LocalReads) address(read *wire.Read, a *attempt) cluster.Process {
 	proof := l.proof
-	for _, t := range a.tickets {
+	for _, t := range a.handles {
 		proof.Least = max(proof.Least, t.Connection.LastRead(), t.call().At) // the last is that of a statement's earlier page
 	}
 	read.Term, read.Local = 0, &proof
 	a.site, a.least, a.floor = l.chosen.log, proof.Least, proof.Recent
-	a.patience = localPatience + 3*max(l.chosen.roundTrip, l.Ready.roundTrip.Smoothed)
+	a.timeout = localTimeout + 3*max(l.chosen.roundTrip, l.Ready.roundTrip.Smoothed)
 	return a.site
 }
 
@@ -188,7 +188,7 @@ func (l *LocalReads) abandon(path *Reads, a *attempt) {
 		l.site(a.site).avoidUntil = l.router.now() + avoidFor
 		l.choose()
 	}
-	for _, t := range a.tickets {
+	for _, t := range a.handles {
 		if c := t.call(); c != nil {
 			if c.localFailures++; c.localFailures >= localTries || path == l.Waiting {
 				c.Local = false
@@ -199,7 +199,7 @@ func (l *LocalReads) abandon(path *Reads, a *attempt) {
 }
 
 // assertLocal guards the promise of every other read.
-func assertLocal(t Ticket) {
+func assertLocal(t Handle) {
 	if !t.call().Local {
 		panic(fmt.Sprintf("upstream: call %d must be linearizable, and is on a local path", t.Number))
 	}
@@ -223,7 +223,7 @@ func (l *LocalReads) tick() {
 
 func (l *LocalReads) tickPath(path *Reads) {
 	for n, now := path.attempts.Head, l.router.now(); n < path.attempts.Tail; n++ {
-		if a := path.attempts.At(n); a.tickets != nil && (a.retryAt != 0 || !a.evaluating && now >= max(a.sentAt, path.moved)+a.patience) {
+		if a := path.attempts.At(n); a.handles != nil && (a.retryAt != 0 || !a.evaluating && now >= max(a.sentAt, path.moved)+a.timeout) {
 			l.abandon(path, a)
 		}
 	}

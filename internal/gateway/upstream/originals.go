@@ -14,6 +14,7 @@ import (
 //
 // It is safe because an id is decided once: after the original has succeeded, its answer tells the
 // right answer to the same command from anybody. After any other answer, or none, the retry goes its own way.
+// The exception is a command that carries its user's patterns. The leader has yet to judge that, so it joins only an original with the same login.
 
 const (
 	// joinableAfter is a little under the shortest timeout that clients are expected to have.
@@ -32,6 +33,7 @@ type Originals struct {
 
 type Original struct {
 	command   string
+	login     string       // if that has patterns
 	reply     engine.Reply // to a retry
 	succeeded bool         // both are valid once it has ended
 	ended     atomic.Bool
@@ -39,7 +41,8 @@ type Original struct {
 }
 
 // add returns nil if the command is listed already.
-func (all *Originals) add(command []byte) *Original {
+func (all *Originals) add(c engine.Command) *Original {
+	command := c.Idempotent()
 	all.mutex.Lock()
 	defer all.mutex.Unlock()
 	if all.byCommand[string(command)] != nil {
@@ -49,19 +52,25 @@ func (all *Originals) add(command []byte) *Original {
 		all.byCommand = map[string]*Original{}
 	}
 	o := &Original{command: string(command)}
+	if c.Login.HasScope() {
+		o.login = string(c.Login)
+	}
 	all.byCommand[o.command] = o
 	all.count.Add(1)
 	return o
 }
 
-// Find returns nil if the command is not listed.
-func (all *Originals) Find(command []byte) *Original {
+// Find returns nil if the command is not listed, or if a retry with this login may not join it.
+func (all *Originals) Find(command []byte, login engine.Login) *Original {
 	if all.Len() == 0 {
 		return nil
 	}
 	all.mutex.Lock()
 	defer all.mutex.Unlock()
-	return all.byCommand[string(command)]
+	if o := all.byCommand[string(command)]; o != nil && (!login.HasScope() || o.login == string(login)) {
+		return o
+	}
+	return nil
 }
 
 func (all *Originals) remove(o *Original) {
@@ -79,8 +88,8 @@ func (s *Stream) listOriginals() {
 			continue
 		}
 		for i, c := range b.message.Commands {
-			if t := &b.tickets[i]; t.Alone && !t.answered && c.Idempotent() != nil {
-				t.original = s.router.Originals.add(c.Idempotent())
+			if t := &b.handles[i]; t.Alone && !t.answered && c.Idempotent() != nil {
+				t.original = s.router.Originals.add(c)
 			}
 		}
 	}

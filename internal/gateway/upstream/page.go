@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/paging"
 	"holdout/internal/wire"
 )
 
@@ -19,7 +20,7 @@ type PageQuery struct {
 	// Question is equal for the first queries of commands that would get the same reply.
 	Question [sha256.Size]byte
 	// Listing covers the earlier pages of the scan, and this one too once it has given the reply.
-	Listing engine.Listing
+	Listing paging.Listing
 	// InLog means that the log confirms the scan, by a command that has been released or by the Confirmation of its Listing.
 	InLog bool
 
@@ -34,8 +35,8 @@ func (q *PageQuery) confirmedByLog() bool {
 }
 
 // pageOf describes the answer to a scan. Accounts are in the order of their hashes only from one partition to the next.
-func pageOf(scan wire.Scan, answer *wire.Fetched) engine.Page {
-	p := engine.Page{Keys: answer.Keys, Records: answer.Values, First: scan.From, Last: answer.Next - 1, At: answer.Time} // the end is zero, and wraps
+func pageOf(scan wire.Scan, answer *wire.Fetched) paging.Page {
+	p := paging.Page{Keys: answer.Keys, Records: answer.Values, First: scan.From, Last: answer.Next - 1, At: answer.Time} // the end is zero, and wraps
 	if scan.Accounts {
 		p.First, p.Last = cluster.PartitionOfHash(p.First).FirstHash(), (cluster.PartitionOfHash(p.Last)+1).FirstHash()-1
 	}
@@ -57,12 +58,12 @@ type PostingQuery struct {
 	Heavy           bool // its first page takes the heavy path
 
 	Account  []byte           // the key of a statement's account or of a reference; only such a query may be a local read
-	Bookmark *engine.Bookmark // if this is set, Begin's reader must answer as of there
+	Bookmark *paging.Bookmark // if this is set, Begin's reader must answer as of there
 	// OfThePresent says that its answer can change, so that no bookmark serves. Among writes it keeps its place as a scan does.
 	OfThePresent bool
 	Question     [sha256.Size]byte // of such a query: see PageQuery
 
-	epoch uint32 // of the ticket for which Reader was begun
+	epoch uint32 // of the handle for which Reader was begun
 	pages int    // that Reader has had
 }
 
@@ -92,10 +93,10 @@ func (q *PageQuery) Copy() *PageQuery {
 }
 
 // SetBookmark has the query start again, and be answered as of a bookmark.
-func (q *PostingQuery) SetBookmark(b engine.Bookmark) { q.Bookmark, q.Reader = &b, nil }
+func (q *PostingQuery) SetBookmark(b paging.Bookmark) { q.Bookmark, q.Reader = &b, nil }
 
 // fill puts the query into a read.
-func (q *PageQuery) fill(read *wire.Read, t Ticket) {
+func (q *PageQuery) fill(read *wire.Read, t Handle) {
 	p := q.Postings
 	if p == nil {
 		read.Scan = new(q.Scan)
@@ -109,18 +110,18 @@ func (q *PageQuery) fill(read *wire.Read, t Ticket) {
 
 // evaluateScan takes a confirmed page of keys.
 func (s *Reads) evaluateScan(a *attempt) {
-	t, page, present := a.tickets[0], a.last, a.presents()[0]
+	t, page, present := a.handles[0], a.last, a.presents()[0]
 	if !t.live() {
 		s.end(a)
 		return
 	}
 	query, secret := *t.call().Page, s.router.Layout.Current().HashSecret
-	var listing engine.Listing
+	var listing paging.Listing
 	var outdated bool
 	var next *PageQuery
 	var text []byte
 	s.aside(page.ID, true, func() {
-		if outdated = engine.PageOutdated(page.Keys, page.Values, page.Time, present); !outdated {
+		if outdated = paging.PageOutdated(page.Keys, page.Values, page.Time, present); !outdated {
 			next, text = query.Step(page) // which may cut the page short
 			listing = query.Listing.With(pageOf(query.Scan, page), secret)
 		}
@@ -146,7 +147,7 @@ func (s *Reads) evaluateScan(a *attempt) {
 // A reply of several pages is still that of one position, because postings are only ever appended. Going
 // forward it is the position of the last page, and going backward that of the first.
 func (s *Reads) evaluatePostings(a *attempt) {
-	t, answer := a.tickets[0], a.last
+	t, answer := a.handles[0], a.last
 	c := t.call()
 	if c == nil {
 		s.end(a)
@@ -190,12 +191,12 @@ func (s *Reads) evaluatePostings(a *attempt) {
 }
 
 // listingOfHolds cannot be confirmed if the page has no digest, as when it is a refusal.
-func listingOfHolds(payer []byte, page *wire.PostingPage) engine.Listing {
+func listingOfHolds(payer []byte, page *wire.PostingPage) paging.Listing {
 	var digest int64
 	for _, number := range page.Numbers {
 		digest = int64(number)
 	}
-	return engine.ListingOfHolds(payer, digest)
+	return paging.ListingOfHolds(payer, digest)
 }
 
 // skipsPostings reports whether a statement goes back from a cursor, and the answer's position lacks some postings before that cursor.
@@ -213,7 +214,7 @@ func skipsPostings(query wire.PostingQuery, answer *wire.Fetched) bool {
 }
 
 // askAgain puts a call in line for its next page. A call that was expected to be small may turn out not to be.
-func (s *Reads) askAgain(t Ticket, next wire.PostingQuery) {
+func (s *Reads) askAgain(t Handle, next wire.PostingQuery) {
 	path := s
 	if next.Limit > LightPostings {
 		path = s.router.HeavyReads

@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// These bound the reads that are sent and unanswered, whatever the windows allow. They leave
+	// a shard 900,000 reads a second with a round trip of 70 ms. A store queues as many fetches as there are attempts.
 	windowAttempts = 4096
 	windowReads    = 64 << 10
 	// windowHeavyBytes bounds the prices of the heavy reads under way, but for the last. One host's largest leaves room.
@@ -67,7 +69,7 @@ func (s *Reads) InFlight() int { return s.commands }
 func (s *Reads) Failure() string { return s.failure }
 
 // Add puts a read in line for the next attempt.
-func (s *Reads) Add(t Ticket) {
+func (s *Reads) Add(t Handle) {
 	if c := t.call(); c == nil || c.Write { // it would be evaluated here, and acknowledged without any effect
 		panic(fmt.Sprintf("upstream: call %d has lapsed (%v), or is a write on the read path", t.Number, c == nil))
 	}
@@ -109,22 +111,22 @@ func (s *Reads) send(list *users.List) {
 		commands = nextBatch(&s.waiting, list)
 		count = len(commands)
 	}
-	tickets, reads := s.waiting.Take(count)
-	a := attempt{tickets: tickets, reads: reads, commands: commands, users: read.Users, term: read.Term, floor: s.router.answered.position(), postings: read.Postings != nil, sentAt: s.router.now()}
+	handles, reads := s.waiting.Take(count)
+	a := attempt{handles: handles, reads: reads, commands: commands, users: read.Users, term: read.Term, floor: s.router.answered.position(), postings: read.Postings != nil, sentAt: s.router.now()}
 	timeouts, asked := 0, 0
-	followed := refuseDisputed(s.router.Layout.Current(), commands, tickets)
-	for _, t := range a.tickets {
+	followed := refuseDisputed(s.router.Layout.Current(), commands, handles)
+	for _, t := range a.handles {
 		r := t.call()
 		timeouts = max(timeouts, t.Connection.ReadTimeouts())
 		a.bytes += r.Price.Bytes
 		asked += r.Cost.Fixed
 	}
 	s.bytes += a.bytes
-	a.patience = s.roundTrip.patience(timeouts)
+	a.timeout = s.roundTrip.timeout(timeouts)
 	log, lane := s.router.leader.Log, transport.Reads.Or(s.heavy)
 	if s.local != nil {
 		log, lane = s.local.address(&read, &a), transport.Local
-	} else if !tickets[0].call().Page.confirmedByLog() {
+	} else if !handles[0].call().Page.confirmedByLog() {
 		a.round = s.ask()
 	}
 	s.attempts.Push(a)
@@ -150,7 +152,7 @@ func (s *Reads) send(list *users.List) {
 }
 
 func (s *Reads) trim() {
-	for s.attempts.Len() > 0 && s.attempts.First().tickets == nil {
+	for s.attempts.Len() > 0 && s.attempts.First().handles == nil {
 		s.attempts.Pop()
 	}
 	s.awaitsRound.Store(s.attempts.Len() > 0)
@@ -170,15 +172,15 @@ func (s *Reads) tick() {
 	var givenUp []uint64 // stores may still be working on these
 	for n, now := s.attempts.Head, s.router.now(); n < s.attempts.Tail; n++ {
 		a := s.attempts.At(n)
-		unanswered := a.tickets != nil && a.last == nil
+		unanswered := a.handles != nil && a.last == nil
 		s.noteTakeover(a)
 		switch {
-		case a.tickets == nil:
-		case !slices.ContainsFunc(a.tickets, Ticket.live):
+		case a.handles == nil:
+		case !slices.ContainsFunc(a.handles, Handle.live):
 			s.end(a)
 		case a.retryAt != 0 && now >= a.retryAt:
 			s.retry(a, 0)
-		case now >= max(a.sentAt, a.heldUntil, s.moved)+a.patience+s.allowance():
+		case now >= max(a.sentAt, a.heldUntil, s.moved)+a.timeout+s.allowance():
 			s.failure = "no store answered in time"
 			if a.last != nil {
 				s.failure = s.router.lastKnown.Unconfirmed()
@@ -188,7 +190,7 @@ func (s *Reads) tick() {
 		case s.wantsAnotherRound(a):
 			s.ask()
 		}
-		if unanswered && a.tickets == nil {
+		if unanswered && a.handles == nil {
 			givenUp = append(givenUp, s.firstID+n)
 		}
 	}
@@ -218,7 +220,7 @@ func (s *Reads) follow() {
 func (s *Reads) hurry() {
 	for n := s.attempts.Head; n < s.attempts.Tail; n++ {
 		a := s.attempts.At(n)
-		a.patience = min(a.patience, s.roundTrip.patience(0))
+		a.timeout = min(a.timeout, s.roundTrip.timeout(0))
 	}
 	s.router.shard.ResetReadTimeouts()
 }

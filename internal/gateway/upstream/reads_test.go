@@ -33,7 +33,7 @@ func TestAReplyThatWaitsKeepsLittleMoreThanItIsCharged(t *testing.T) {
 
 func TestASlowQuorumIsNotTakenForAQueue(t *testing.T) {
 	r := newRig(t)
-	r.Reads.Add(r.ticket("GET", "k"))
+	r.Reads.Add(r.handle("GET", "k"))
 	r.Flush()
 	read := lastSent[*wire.Read](r)
 	r.now += time.Millisecond
@@ -41,7 +41,7 @@ func TestASlowQuorumIsNotTakenForAQueue(t *testing.T) {
 		t.Error("the read has left its window before the stores have answered")
 	}
 	r.Receive("ash/store-0", &wire.Fetched{ID: read.ID, Term: read.Term, At: 1, Slots: []uint32{0}, Values: [][]byte{nil}})
-	r.now += admission.ReadDelayTarget + minPatience/2
+	r.now += admission.ReadDelayTarget + minTimeout/2
 	if r.window.UnderWay() > 0 || r.window.RoundTrip() != time.Millisecond || len(r.replies) > 0 {
 		t.Errorf("before the quorum's answer, the stores are blamed for %v, and the replies are %v", r.window.RoundTrip(), r.replies)
 	}

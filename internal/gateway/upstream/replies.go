@@ -13,7 +13,7 @@ import (
 
 // Turns puts the replies to one connection in order. The connection keeps it, and zeroes it when its epoch changes.
 type Turns struct {
-	given, taken uint32 // count the tickets that have been sent, and those of them that have been answered
+	given, taken uint32 // count the handles that have been sent, and those of them that have been answered
 }
 
 func (t *Turns) give() uint32 {
@@ -21,8 +21,8 @@ func (t *Turns) give() uint32 {
 	return t.given - 1
 }
 
-// hasTurn reports whether all that the ticket's connection has sent before it has been answered. That no longer matters once it is taken back.
-func (t *Ticket) hasTurn() bool {
+// hasTurn reports whether all that the handle's connection has sent before it has been answered. That no longer matters once it is taken back.
+func (t *Handle) hasTurn() bool {
 	turns := t.Connection.Turns(t.Epoch)
 	return turns == nil || turns.taken == t.turn
 }
@@ -69,15 +69,15 @@ func (s *Stream) releaseParked() {
 	for n := s.sent.Head; n < s.sent.Tail && s.router.now()-s.sent.At(n).sentAt > parkedRoomFor; n++ {
 		if b := s.sent.At(n); b.replies != nil && !b.released {
 			b.released = true
-			for i := range b.tickets {
-				b.tickets[i].release()
+			for i := range b.handles {
+				b.handles[i].release()
 			}
 		}
 	}
 }
 
-// release gives back all the room of a ticket that will get no reply.
-func (s *Stream) release(t *Ticket) {
+// release gives back all the room of a handle that will get no reply.
+func (s *Stream) release(t *Handle) {
 	t.release()
 	s.router.Stores.Add(-int(t.Stored))
 }
@@ -85,7 +85,7 @@ func (s *Stream) release(t *Ticket) {
 // takeAnswer reports whether an answer tells more than the earlier ones. Each repeats all that those have told.
 func (b *batch) takeAnswer(replies []engine.Reply) bool {
 	parked := countParked(replies)
-	if b.complete || parked > 0 && (len(replies) != len(b.tickets) || b.replies != nil && parked >= countParked(b.replies)) {
+	if b.complete || parked > 0 && (len(replies) != len(b.handles) || b.replies != nil && parked >= countParked(b.replies)) {
 		return false
 	}
 	b.replies, b.complete = replies, parked == 0
@@ -110,12 +110,12 @@ func (s *Stream) deliver(b *batch) {
 	// The time without a leader is no queue. But an answer that comes just after it is no quicker than others.
 	now := s.router.now()
 	back := refund{sentAt: max(b.sentAt, min(s.since, now-s.RoundTrip.Smoothed)), now: now}
-	for i := range b.tickets {
-		switch t := &b.tickets[i]; {
+	for i := range b.handles {
+		switch t := &b.handles[i]; {
 		case t.answered || !b.complete && b.replies[i].Kind == engine.KindParked:
 		case !t.hasTurn():
 			withheld = true
-		case len(b.replies) != len(b.tickets): // it ran after it was emptied
+		case len(b.replies) != len(b.handles): // it ran after it was emptied
 			s.giveUp(t, "its deadline has passed")
 		default:
 			back.add(t)
@@ -138,15 +138,15 @@ func (s *Stream) deliver(b *batch) {
 	}
 }
 
-// giveUp ends a ticket whose reply will never be known.
-func (s *Stream) giveUp(t *Ticket, reason string) {
+// giveUp ends a handle whose reply will never be known.
+func (s *Stream) giveUp(t *Handle, reason string) {
 	s.release(t)
 	s.settle(t, &engine.Reply{})
 	t.Connection.GiveUp(*t, reason)
 }
 
-// settle notes that a ticket has had its turn. The reply is the zero value if there is none.
-func (s *Stream) settle(t *Ticket, reply *engine.Reply) {
+// settle notes that a handle has had its turn. The reply is the zero value if there is none.
+func (s *Stream) settle(t *Handle, reply *engine.Reply) {
 	if turns := t.Connection.Turns(t.Epoch); turns != nil {
 		turns.taken++
 	}

@@ -13,7 +13,7 @@ var parked = engine.Reply{Kind: engine.KindParked}
 // sendBatch sends so many commands of the rig's connection.
 func (r *rig) sendBatch(commands int) {
 	for range commands {
-		r.Stream.Add(r.ticket("INCR", "n"))
+		r.Stream.Add(r.handle("INCR", "n"))
 	}
 	r.Flush()
 }

@@ -16,7 +16,7 @@ const stallAfter = 2 * time.Second
 
 // startWaiting begins the wait for the oldest unanswered request.
 func (s *Stream) startWaiting() {
-	s.probeAt, s.outdated = s.router.now()+s.RoundTrip.patience(s.losses), s.probes
+	s.probeAt, s.outdated = s.router.now()+s.RoundTrip.timeout(s.losses), s.probes
 }
 
 func (s *Stream) expectsAnswer() bool {
@@ -27,7 +27,7 @@ func (s *Stream) expectsAnswer() bool {
 // a mere timeout would fill a slow link with repeats, which cause more timeouts.
 func (s *Stream) probe() {
 	s.probes++
-	s.probeAt = s.router.now() + minPatience
+	s.probeAt = s.router.now() + minTimeout
 	s.router.Network.Send(s.router.leader.Log, s.lane(), wire.Encode(&wire.Hello{Echo: s.probes, Heavy: s.heavy}))
 }
 
@@ -102,7 +102,7 @@ func (s *Stream) spareLeader(number uint64, b *batch) bool {
 		return false
 	}
 	commands := slices.Clone(b.message.Commands)
-	for i, t := range b.tickets {
+	for i, t := range b.handles {
 		if t.Large {
 			commands[i] = commands[i].Refused(replyWithdrawn)
 		}
@@ -115,7 +115,7 @@ func (s *Stream) spareLeader(number uint64, b *batch) bool {
 // hurry ends the long waits that grew while the leader was silent or refusing.
 func (s *Stream) hurry() {
 	s.losses = 0
-	s.probeAt = min(s.probeAt, s.router.now()+s.RoundTrip.patience(0))
+	s.probeAt = min(s.probeAt, s.router.now()+s.RoundTrip.timeout(0))
 }
 
 // stalled reports a leader that has left the oldest batch unanswered for long.

@@ -43,8 +43,8 @@ func newRig(t *testing.T) *rig {
 	return r
 }
 
-// ticket is for a new call of the rig's connection.
-func (r *rig) ticket(words ...string) Ticket {
+// handle is for a new call of the rig's connection.
+func (r *rig) handle(words ...string) Handle {
 	var args [][]byte
 	for _, word := range words {
 		args = append(args, []byte(word))
@@ -56,7 +56,7 @@ func (r *rig) ticket(words ...string) Ticket {
 	call := &Call{Command: command, Write: !command.ReadOnly(), Deadline: r.now + time.Minute, Cost: command.Cost(), Price: admission.Price{Bytes: command.Cost().Fixed}}
 	r.calls = append(r.calls, call)
 	r.window.Add(call.Price.Bytes)
-	return Ticket{Connection: r, Number: uint64(len(r.calls) - 1), Write: call.Write, Window: &r.window, Bytes: int32(call.Price.Bytes)}
+	return Handle{Connection: r, Number: uint64(len(r.calls) - 1), Write: call.Write, Window: &r.window, Bytes: int32(call.Price.Bytes)}
 }
 
 func lastSent[M wire.Message](r *rig) M {
@@ -89,7 +89,7 @@ func (r *rig) Aside(_ bool, work, rest func()) {
 	rest()
 }
 
-func (r *rig) Complete(t *Ticket, reply *engine.Reply) {
+func (r *rig) Complete(t *Handle, reply *engine.Reply) {
 	r.calls[t.Number], r.replies = nil, append(r.replies, *reply)
 }
 
@@ -101,10 +101,10 @@ func (r *rig) ForgetFloors()                      {}
 func (r *rig) ResetReadTimeouts()                 {}
 func (r *rig) Call(number uint64, _ uint32) *Call { return r.calls[number] }
 func (r *rig) Turns(uint32) *Turns                { return &r.turns }
-func (r *rig) Resolve(*Ticket)                    {}
-func (r *rig) GiveUp(_ Ticket, reason string)     { r.t.Errorf("a call was given up: %s", reason) }
+func (r *rig) Resolve(*Handle)                    {}
+func (r *rig) GiveUp(_ Handle, reason string)     { r.t.Errorf("a call was given up: %s", reason) }
 func (r *rig) RetryReads(int)                     { r.t.Error("a read was retried") }
-func (r *rig) Unfinished(*Ticket)                 { r.t.Error("a read needs another fetch") }
+func (r *rig) Unfinished(*Handle)                 { r.t.Error("a read needs another fetch") }
 func (r *rig) DivertReads()                       { r.t.Error("a read was diverted") }
 func (r *rig) ReadTimeouts() int                  { return 0 }
 func (r *rig) LastRead() logpos.Index             { return 0 }

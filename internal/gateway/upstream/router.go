@@ -147,13 +147,17 @@ func (r *Router) EmptyExpired() {
 }
 
 // Greet asks every log for its status, and tells it whether writes are late. It must be called every HelloEvery.
-func (r *Router) Greet(writesLate bool, callers wire.Callers) {
+func (r *Router) Greet(writesLate bool, callers wire.Callers, window wire.Window) {
 	hello := wire.Hello{Unheard: r.logs.unheard(r.now()), Answered: r.Answered()}
-	hello.WritesLate = writesLate && r.Layout.Current().Format >= format.Fifth
+	if r.Layout.Current().Format < format.Fifth {
+		writesLate, window = false, wire.Window{}
+	}
+	hello.WritesLate = writesLate
 	hello.RetentionSetting, hello.PostingRetentionSetting = r.Layout.Current().RetentionSettings()
 	for _, s := range r.logs {
-		if hello.Callers = wire.NoCallers; s.log == r.leader.Log {
-			hello.Callers = callers
+		hello.Callers, hello.Window = wire.NoCallers, wire.Window{}
+		if s.log == r.leader.Log {
+			hello.Callers, hello.Window = callers, window
 		}
 		r.Network.Send(s.log, transport.Control, wire.Encode(&hello))
 	}

@@ -16,7 +16,7 @@ func TestUnderAShortRetentionAStreamIsRenewedInTimeOrTriedFirst(t *testing.T) {
 		t.Errorf("the stream is renewed every %v", r.Stream.idleTime())
 	}
 	r.Stream.renewed -= r.StaleAfter
-	r.Stream.Add(r.ticket("INCR", "n"))
+	r.Stream.Add(r.handle("INCR", "n"))
 	r.Flush()
 	r.Tick()
 	if batch := lastSent[*wire.Batch](r); batch.Number != 1 || len(batch.Commands) > 0 {
@@ -25,15 +25,15 @@ func TestUnderAShortRetentionAStreamIsRenewedInTimeOrTriedFirst(t *testing.T) {
 }
 
 func TestAWriteThatWouldRunTwiceOrNeverStopsTheGateway(t *testing.T) {
-	for name, mistake := range map[string]func(*rig, Ticket){
-		"a write in a second batch": func(r *rig, write Ticket) {
+	for name, mistake := range map[string]func(*rig, Handle){
+		"a write in a second batch": func(r *rig, write Handle) {
 			r.Stream.Add(write)
 			r.Flush()
 			r.Stream.Add(write)
 			r.Flush()
 		},
-		"a write on the read path": func(r *rig, write Ticket) { r.Reads.Add(write) },
-		"a batch out of order":     func(r *rig, _ Ticket) { r.Stream.sendFrame(nil, &wire.Batch{Stream: r.Stream.id, Number: 2}, nil) },
+		"a write on the read path": func(r *rig, write Handle) { r.Reads.Add(write) },
+		"a batch out of order":     func(r *rig, _ Handle) { r.Stream.sendFrame(nil, &wire.Batch{Stream: r.Stream.id, Number: 2}, nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			defer func() {
@@ -42,7 +42,7 @@ func TestAWriteThatWouldRunTwiceOrNeverStopsTheGateway(t *testing.T) {
 				}
 			}()
 			r := newRig(t)
-			mistake(r, r.ticket("INCR", "n"))
+			mistake(r, r.handle("INCR", "n"))
 		})
 	}
 }

@@ -43,7 +43,7 @@ func (s *Stream) checkUsers(b *batch) {
 	}
 	commands := slices.Clone(b.message.Commands)
 	for i := range commands {
-		if c := b.tickets[i].call(); c == nil || c.Login.LapsedIn(list) {
+		if c := b.handles[i].call(); c == nil || c.Login.LapsedIn(list) {
 			commands[i] = commands[i].Refused(ReplyLoginLapsed)
 		}
 	}

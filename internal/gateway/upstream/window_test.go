@@ -15,7 +15,7 @@ import (
 // fillWindow adds commands, each a little over an eighth of the window's start, while there is room. It calls added after each.
 func (r *rig) fillWindow(added func()) (commands int) {
 	for ; !r.window.Full() && commands < 100; commands++ {
-		r.Stream.Add(r.ticket("SET", "k", strings.Repeat("v", admission.Writes.Start/8)))
+		r.Stream.Add(r.handle("SET", "k", strings.Repeat("v", admission.Writes.Start/8)))
 		added()
 	}
 	return commands
@@ -79,7 +79,7 @@ func TestTheWindowIsFreedHoweverACommandLeaves(t *testing.T) {
 		"forgotten": func(r *rig) {
 			r.fillWindow(r.sendEach)
 			for n := r.Stream.sent.Head; n < r.Stream.sent.Tail; n++ {
-				r.Stream.sent.At(n).tickets[0].Connection = resigned{r}
+				r.Stream.sent.At(n).handles[0].Connection = resigned{r}
 			}
 			r.Receive("ash/log", &wire.Replies{Stream: 1, Forgotten: true})
 		},
@@ -97,14 +97,14 @@ func TestTheWindowIsFreedHoweverACommandLeaves(t *testing.T) {
 // resigned is a connection that expects to lose its calls.
 type resigned struct{ *rig }
 
-func (resigned) GiveUp(Ticket, string) {}
+func (resigned) GiveUp(Handle, string) {}
 
 // Nil is what a SET NX gets if its key exists. Its value then crosses no link between sites.
 func TestWritesThatLoggedNothingDoNotRaiseTheWindow(t *testing.T) {
 	r := newRig(t)
 	for range 3 {
 		for !r.window.Full() {
-			r.Stream.Add(r.ticket("SET", "k", strings.Repeat("v", admission.Writes.Start/8), "NX"))
+			r.Stream.Add(r.handle("SET", "k", strings.Repeat("v", admission.Writes.Start/8), "NX"))
 			r.Flush()
 		}
 		r.now += time.Millisecond

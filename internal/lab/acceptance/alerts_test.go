@@ -194,7 +194,7 @@ var provocations = map[string]struct {
 	"HoldoutLoginsFailing":       {`^holdout_gateway_failed_logins_total.*nyc`, "0+60x30", 20},
 }
 
-// checkRules holds the rules, and the table in the documents, to what a healthy cluster exports.
+// checkRules holds the rules to what a healthy cluster exports. Users' queries name the metrics, so it also holds those to a list.
 func checkRules(t *testing.T, healthy scrape) {
 	exported := findAll(`(?m)^(holdout_\w+)`, healthy.series())
 	for _, name := range findAll(`\b(holdout_\w+)`, readFromRepository(t, alertsFile)) {
@@ -203,8 +203,8 @@ func checkRules(t *testing.T, healthy scrape) {
 		}
 	}
 	families := findAll(`(?m)^(\w+?)(_bucket|_sum|_count)?$`, strings.Join(exported, "\n"))
-	if documented := findAll("(?m)^\\| `(holdout_\\w+)", readFromRepository(t, "docs/monitoring.md")); !slices.Equal(documented, families) {
-		t.Errorf("the documents list %v,\nbut the processes export %v", documented, families)
+	if listed := findAll(`(?m)^(holdout_\w+)`, readFromRepository(t, "internal/lab/acceptance/testdata/metrics.txt")); !slices.Equal(listed, families) {
+		t.Errorf("testdata/metrics.txt lists %v,\nbut the processes export %v", listed, families)
 	}
 	t.Run("none fires", func(t *testing.T) { expectAlerts(t, healthy, 30) })
 	for _, alert := range alertNames(t) {

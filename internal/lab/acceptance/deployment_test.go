@@ -30,6 +30,8 @@ func TestTheDeploymentGuide(t *testing.T) {
 	demotest.Require(t, "redis-cli")
 	page, err := os.ReadFile(inRepository(t, "docs/deployment.md"))
 	must(t, err)
+	// The guide keeps the benchmark out of a real ledger. This one is thrown away, and so can show that it works with keys.
+	page = append(page, "```sh\nholdout bench --cluster kestrel/cluster.toml --user payments --accounts 100 --writes 100 --reads 100 --warmup 0s --duration 1s\n```"...)
 	page = append(page, readFromRepository(t, "docs/upgrades.md")...)
 	var script strings.Builder
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(page, -1) {
@@ -40,7 +42,7 @@ func TestTheDeploymentGuide(t *testing.T) {
 	must(t, os.Symlink(inRepository(t, "deploy"), filepath.Join(home, "deploy")))
 	output := runGuide(t, strings.ReplaceAll(script.String(), "10.0.", network), home, machines)
 
-	for _, want := range []string{"\nHEALTHY", "\n1\n1\n70\n", "all 100 balances are right", "up to date", "All are restarted", "is active"} {
+	for _, want := range []string{"\nHEALTHY", "\n1\n1\n-1\n0\n", "all 100 balances are right", "up to date", "All are restarted", "is active"} {
 		if !strings.Contains(output, want) {
 			t.Errorf("%q is not in:\n%s", want, output)
 		}

@@ -126,7 +126,7 @@ func (d *doors) tryStrangers(t *testing.T) {
 	oldest := d.call(t).pipeline("GET k", "-NOAUTH")
 	endings := map[string]chan error{}
 	for _, address := range d.cluster.Addresses("nyc/gateway") {
-		ended := make(chan error, preauth.Seats+1)
+		ended := make(chan error, preauth.Slots+1)
 		endings[address] = ended
 		for range cap(ended) {
 			conn, err := net.Dial("tcp", address)

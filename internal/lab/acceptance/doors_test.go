@@ -46,6 +46,7 @@ func TestEveryDoor(t *testing.T) {
 
 	t.Run("clients", d.tryClients)
 	t.Run("payments", d.tryPayments)
+	t.Run("rights", d.tryRights)
 	t.Run("strangers", d.tryStrangers)
 	t.Run("removed users", d.tryRemovedUsers)
 	t.Run("admin", d.tryAdmin)

@@ -89,7 +89,7 @@ func TestPostingsOutliveTheirIDsTheirSnapshotsAndTheirCluster(t *testing.T) {
 	awaitWrite(t, restored)
 	expectError(t, restored.Client("nyc"), "POST again REFUND order AT "+at+" LEGS shop alice 6", "EXCEEDS")
 	pairsOf(t, restored.Client("nyc"), "POST rest REFUND order AT "+at+" LEGS shop alice 5")
-	if inForce := restored.Status().PostingRetention.Seconds; inForce != years.Seconds() {
+	if inForce := restored.StatusFromLeader().PostingRetention.Seconds; inForce != years.Seconds() {
 		t.Errorf("the restored cluster keeps postings for %v s", inForce)
 	}
 	restored.Stop(syscall.SIGTERM)

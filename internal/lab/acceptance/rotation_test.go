@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"holdout/internal/lab/demotest"
 )
@@ -41,7 +42,7 @@ func TestKeysAreReplacedUnderLoad(t *testing.T) {
 
 	step("authority", "switch")
 	step("authority", "drop")
-	traffic.goOn(250) // longer than connections under the old authority may last
+	keepsItsPace(t, traffic, 250) // longer than connections under the old authority may last
 	traffic.audit()
 	if conn, err := tls.Dial("tcp", d.Manifest().Gateways["nyc"], oldTrust.ForClients()); err == nil {
 		conn.Close()
@@ -51,5 +52,27 @@ func TestKeysAreReplacedUnderLoad(t *testing.T) {
 		if !p.Running || p.PID != before[i].PID {
 			t.Errorf("%s did not run throughout", p.Name)
 		}
+	}
+}
+
+// keepsItsPace waits for many rounds. If those outlast the patience, either the cluster or the machine is slow.
+// A cluster whose keys were never replaced then tells which.
+func keepsItsPace(t *testing.T, rotated *traffic, rounds int64) {
+	target := rotated.rounds.Load() + rounds
+	for began := time.Now(); time.Since(began) < demotest.Patience; rotated.goOn(1) {
+		if rotated.rounds.Load() >= target {
+			return
+		}
+	}
+	const leastCompared, tolerance = 40, 2
+	control := startTraffic(t, demotest.Start(t, "--secure", "--no-delay", "--stores", "1"))
+	defer control.stop()
+	ours, theirs := rotated.rounds.Load(), control.rounds.Load()
+	control.goOn(leastCompared)
+	for rotated.rounds.Load() < max(target, ours+leastCompared) {
+		rotated.goOn(1)
+	}
+	if ours, theirs = rotated.rounds.Load()-ours, control.rounds.Load()-theirs; theirs > tolerance*ours {
+		t.Errorf("with new keys the traffic did %d rounds, while a cluster with its first keys did %d", ours, theirs)
 	}
 }

@@ -11,12 +11,14 @@ import (
 	"holdout/internal/lab/demotest"
 )
 
-// A comment behind a command is a part of what it prints. A command without one must succeed.
 func TestTheTutorialsGiveTheAnswersThatTheyShow(t *testing.T) {
 	t.Parallel()
+	followPages(t, demotest.Start(t, "--no-delay", "--stores", "1"), t.TempDir(), "docs/wallet.md", "README.md")
+}
+
+// followPages runs their commands in a directory. A comment behind a command is a part of what it prints. A command without one must succeed.
+func followPages(t *testing.T, d *demotest.Demo, dir string, pages ...string) {
 	demotest.Require(t, "redis-cli")
-	d := demotest.Start(t, "--no-delay", "--stores", "1")
-	dir := t.TempDir()
 	must(t, os.Symlink(demotest.Binary(t), filepath.Join(dir, "holdout")))
 	must(t, os.Symlink(d.Dir, filepath.Join(dir, "holdout-demo")))
 	port := func(entry string) string {
@@ -25,7 +27,7 @@ func TestTheTutorialsGiveTheAnswersThatTheyShow(t *testing.T) {
 	}
 	ports := strings.NewReplacer("-p 7001", port("nyc"), "-p 7002", port("den"))
 
-	for _, page := range []string{"docs/wallet.md", "README.md"} {
+	for _, page := range pages {
 		answers := 0
 		for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readFromRepository(t, page), -1) {
 			for line := range strings.Lines(block[1]) {

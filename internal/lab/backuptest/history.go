@@ -7,9 +7,11 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logclock"
 	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
+	"holdout/internal/trail"
 )
 
 // Retention is how long a History keeps ids and postings.
@@ -65,9 +67,9 @@ func (h *History) SetClocks(ahead time.Duration) { h.executor.SetSkew(engine.Ske
 // Run adds an entry with some commands, at a time of day.
 func (h *History) Run(now time.Time, commands ...string) {
 	if last := h.Last().Time; last != 0 {
-		h.executor.AddUptime(time.Duration(engine.TimeOf(now) - last))
+		h.executor.AddUptime(time.Duration(logclock.TimeOf(now) - last))
 	}
-	h.executor.Advance(engine.TimeOf(now))
+	h.executor.Advance(logclock.TimeOf(now))
 	for _, line := range commands {
 		command, err := engine.Parse(bytes.Fields([]byte(line)))
 		if err != nil {
@@ -77,6 +79,9 @@ func (h *History) Run(now time.Time, commands ...string) {
 	}
 	h.add(h.executor.Seal())
 }
+
+// KeepTrail puts entries of the trail into the log entry that the next Run adds.
+func (h *History) KeepTrail(entries ...trail.Entry) { h.executor.KeepTrail(entries) }
 
 func (h *History) add(data []byte, header engine.Entry) {
 	at := backupfile.Moment{Format: format.Newest, Term: h.Term, Index: logpos.Index(len(h.Entries)), Mark: logpos.Mark(h.Term), Times: header.Times, Writes: header.Writes}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// clockTolerance is how early a key may end once some clock has erred: see docs/protocol.md. Until then it is none.
+	// clockTolerance is how early a key may end once some clock has erred: see internal/voting/ARGUMENT.md. Until then it is none.
 	clockTolerance = 200 * time.Millisecond
 	// learnWithin covers the time in which a leader learns of a change, and the grain of the looks.
 	learnWithin = 2 * time.Second

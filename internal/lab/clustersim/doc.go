@@ -8,7 +8,7 @@
 // begin alike and may drift apart. That is why every run writes a trace.
 //
 // The judge rules by what clients send and get. It reads the servers' status only to know
-// what docs/protocol.md promises at that moment, which depends on who votes.
+// what internal/voting/ARGUMENT.md promises at that moment, which depends on who votes.
 //
 //	the cluster          world, regions, trace, watch
 //	what happens to it   schedule, faults, pauses, upkeep

@@ -12,7 +12,7 @@ import (
 	"holdout/internal/voting/quorum"
 )
 
-// This file says what docs/protocol.md promises in a given state, and where its limits
+// This file says what internal/voting/ARGUMENT.md promises in a given state, and where its limits
 // begin. It restates the quorum arithmetic, so that a mistake in the core is not repeated.
 
 // spacing is how far apart promises 1 and 5 take failures to be.

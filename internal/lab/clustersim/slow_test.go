@@ -145,6 +145,15 @@ func TestTheLeadLeavesADiskThatNeverStalls(t *testing.T) {
 	slowLogStory(t, nil, "chi/log", 300*time.Millisecond)
 }
 
+// Such a disk would keep its site's vote.
+func TestTheLeadLeavesADiskThatIsOnlySluggish(t *testing.T) {
+	calmStory(t, nil, func(w *world) {
+		w.run(10 * time.Second) // no site is given the lead for speed until it has filled its caches
+		w.expectWorkaround("each sync of chi/log takes 200 ms more", func() { w.node("chi/log").SlowDisk(200 * time.Millisecond) })
+		w.node("chi/log").SlowDisk(0)
+	})
+}
+
 func TestWritesPassAFollowersSlowDisk(t *testing.T) {
 	slowLogStory(t, nil, "ash/log", 500*time.Millisecond)
 }
@@ -183,6 +192,19 @@ func starvationStory(t *testing.T, p cluster.Process, leadStays bool) {
 func TestTheLeadLeavesAStarvedLog(t *testing.T)         { starvationStory(t, "chi/log", false) }
 func TestTheLeadLeavesAStarvedStore(t *testing.T)       { starvationStory(t, "chi/store-0", false) }
 func TestWritesPassAFollowersStarvedStore(t *testing.T) { starvationStory(t, "ash/store-0", true) }
+
+// Every host takes some of its machine's time, and the leader's takes nearly all.
+func TestTheLeadOfTheLastTwoLeavesAStarvedLogOnBusyHosts(t *testing.T) {
+	calmStory(t, []string{"chi", "dal"}, func(w *world) {
+		w.node("chi/log").ReportStarvation(30)
+		w.node("dal/log").ReportStarvation(30)
+		w.calmSince.Store(int64(never))
+		defer w.starve("chi/log")()
+		if !w.await(workedAround, func() bool { return w.leader != nil && w.leader.Name.Place() == "dal" }) {
+			w.failWithStatus(worksAround, "chi still leads")
+		}
+	})
+}
 
 func TestASiteThatIsStarvedNowAndThenCostsOneHandover(t *testing.T) {
 	calmStory(t, nil, func(w *world) {

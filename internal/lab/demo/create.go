@@ -31,6 +31,8 @@ func (d *Demo) prepareCluster() error {
 		return err
 	case d.options.Restore != "":
 		return fmt.Errorf("%s holds a demo already, and a restore makes a new one; give another --dir, or leave out --restore", d.options.Dir)
+	case d.options.Import && !old.Import:
+		return fmt.Errorf("%s holds a demo already, and only a new one can import; give another --dir, or leave out --import", d.options.Dir)
 	}
 	c := d.newest(rebased(old, d.options.BasePort))
 	if stores := len(c.Sites[0].Stores); d.options.Stores != 0 && d.options.Stores != stores {
@@ -86,7 +88,7 @@ func (d *Demo) create() error {
 	if build.Newest < format.Oldest {
 		return fmt.Errorf("%s has no format after %d, and this release runs in none below %d: use its own `holdout demo`", d.options.Binary, build.Newest, format.Oldest)
 	}
-	c.HashSecret, c.Format = cluster.NewHashSecret(), build.Newest
+	c.HashSecret, c.Format, c.Import = cluster.NewHashSecret(), build.Newest, d.options.Import
 	if d.options.Restore != "" {
 		source, err := backup.Choice{From: d.options.Restore, Until: d.options.Until, Identity: d.options.Identity, Unproven: d.options.Unproven}.Open(context.Background())
 		if err != nil {

@@ -65,6 +65,8 @@ type Options struct {
 	// Until is the moment in that repository, and Identity the file with its secret key.
 	Restore, Until, Identity string
 	Unproven                 bool // see backup.Choice
+	// Import makes a new demo an importing one.
+	Import bool
 	// BackupTo is where the demo is to keep its own backups. Nil leaves that as the cluster file has it.
 	BackupTo *cluster.Backup
 	// Binary is the holdout executable that runs the servers; by default this one. It is

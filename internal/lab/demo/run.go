@@ -37,6 +37,9 @@ func Run(ctx context.Context, options Options, out io.Writer) error {
 			fmt.Fprintf(out, "After a restore, no hold expires until you run `holdout resume-expiry --dir %s`.\n", d.options.Dir)
 		}
 		d.printWelcome(out, manifest)
+		if d.Cluster().Import {
+			fmt.Fprintf(out, "This demo was made with --import, so it takes payments only after `holdout resume-expiry --dir %s`. See docs/moving.md.\n", d.options.Dir)
+		}
 	}
 	<-ctx.Done()
 	fmt.Fprintf(out, "Stopping. The data stays in %s; delete that folder to start afresh.\n", d.options.Dir)

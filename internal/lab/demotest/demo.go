@@ -105,6 +105,12 @@ func (d *Demo) Status() admin.Status {
 	return status
 }
 
+// StatusFromLeader returns the first status that a leader has answered in time. Any other has zero for what only a leader knows.
+func (d *Demo) StatusFromLeader() admin.Status {
+	d.t.Helper()
+	return d.AwaitStatus("a leader's answer", func(s admin.Status) bool { return s.IDRetention.Seconds != 0 })
+}
+
 // AwaitStatus returns the first status for which holds is true.
 func (d *Demo) AwaitStatus(what string, holds func(admin.Status) bool) (status admin.Status) {
 	d.t.Helper()

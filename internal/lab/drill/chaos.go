@@ -24,7 +24,7 @@ func chaos() Drill {
 // smallLog makes a site that was away for a few minutes need a copy.
 func smallLog(settings *cluster.Settings) { settings.LogBytes = 128 << 20 }
 
-// A mix piles up faults and mends them, within the limits of docs/protocol.md:
+// A mix piles up faults and mends them, within the limits of internal/voting/ARGUMENT.md:
 // failures come 15 s apart, one sound voter and two entry points are always spared,
 // and one disk at a time is old. Only its calamities go beyond, and then writes
 // may be refused until they end.

@@ -95,6 +95,7 @@ func Merge(parts []Part) (*Report, error) {
 		sum.Passed, sum.Audited = sum.Passed && r.Passed, sum.Audited && r.Audited
 		sum.OpeningSeconds, sum.Seconds = max(sum.OpeningSeconds, r.OpeningSeconds), max(sum.Seconds, r.Seconds)
 		sum.Unsent, sum.Unresolved, sum.WrongCount = sum.Unsent+r.Unsent, sum.Unresolved+r.Unresolved, sum.WrongCount+r.WrongCount
+		sum.UnsentWrites += r.UnsentWrites
 		sum.Wrong = append(sum.Wrong, r.Wrong...)
 		sum.Counts.add(r.Counts)
 		for _, t := range part.Tallies {

@@ -24,11 +24,12 @@ type Report struct {
 	Counts   Counts `json:"counts"`
 	// Unsent requests fell due but were never made. They are missing from the
 	// waits, which are then too kind.
-	Unsent     int64    `json:"unsent"`
-	Unresolved int64    `json:"unresolved"`
-	Audited    bool     `json:"audited"`
-	WrongCount int64    `json:"wrong_count"`
-	Wrong      []string `json:"wrong,omitempty"` // the first few
+	Unsent       int64    `json:"unsent"`
+	UnsentWrites int64    `json:"unsent_writes"`
+	Unresolved   int64    `json:"unresolved"`
+	Audited      bool     `json:"audited"`
+	WrongCount   int64    `json:"wrong_count"`
+	Wrong        []string `json:"wrong,omitempty"` // the first few
 
 	Disturbances []Disturbance `json:"disturbances,omitempty"` // if the options ask for the course
 
@@ -69,7 +70,9 @@ func (r *run) report() *Report {
 	for _, s := range r.sources {
 		report.tallyOf(r.entries[s.entry]).add(s.figures.measured)
 		report.Counts.add(s.figures.counts)
-		report.Unsent += s.skipRest()
+		unsent, writes := s.skipRest()
+		report.Unsent += unsent
+		report.UnsentWrites += writes
 		report.Unresolved += s.open.Load()
 	}
 	report.sumUp()
@@ -102,7 +105,7 @@ func (r *Report) String() string {
 	if c.Retries() > 0 {
 		fmt.Fprintf(&b, "Sent again: %d after UNAVAILABLE, %d after UNKNOWN, %d after a timeout, %d after a broken connection.\n", c.Unavailable, c.Unknown, c.TimedOut, c.Lost)
 	}
-	if due := r.Writes.Count + r.Writes.GivenUp + r.Unsent; r.Writes.Count > 0 && r.Writes.Prompt < due {
+	if due := r.Writes.Count + r.Writes.GivenUp + r.UnsentWrites; r.Writes.Count > 0 && r.Writes.Prompt < due {
 		fmt.Fprintf(&b, "%.2f%% of the writes were answered within %v.\n", math.Floor(1e4*float64(r.Writes.Prompt)/float64(due))/100, Prompt)
 	}
 	if r.Writes.GivenUp+r.Reads.GivenUp > 0 {

@@ -255,7 +255,7 @@ func testALostEntryPointsOutcomesAreLearnedElsewhere(t *testing.T) {
 		}
 		return "-UNKNOWN\r\n"
 	}
-	if report := mustPass(t, o); report.Unsent == 0 || !strings.Contains(report.String(), "never sent") {
+	if report := mustPass(t, o); report.UnsentWrites == 0 || report.Unsent < report.UnsentWrites || !strings.Contains(report.String(), "never sent") {
 		t.Fatal(report)
 	}
 }
@@ -303,5 +303,12 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		if spoil(&o); o.validate() == nil {
 			t.Errorf("case %d was accepted", n)
 		}
+	}
+}
+
+func TestReadsThatWereNeverSentAreNoLateWrites(t *testing.T) {
+	report := Report{Writes: Waits{Count: 90, Prompt: 90}, Unsent: 50, UnsentWrites: 10}
+	if text := report.String(); !strings.Contains(text, "90.00% of the writes") {
+		t.Error(text)
 	}
 }

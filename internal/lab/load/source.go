@@ -280,10 +280,13 @@ func (s *source) follow(hold *Request) {
 	s.later(&s.lookups, &lookup, lookup.Due)
 }
 
-// skipRest counts the requests that fell due and were never made.
-func (s *source) skipRest() (skipped int64) {
+// skipRest counts the requests that fell due and were never made, and the writes among them.
+func (s *source) skipRest() (skipped, writes int64) {
 	for ; s.next < float64(s.run.end()); s.advance() {
 		skipped++
+		if s.traffic.chance(s.writeShare) {
+			writes++
+		}
 	}
-	return skipped
+	return skipped, writes
 }

@@ -139,7 +139,7 @@ var archiverRules = []mutant{
 	backupsWithout("a fill ends with its gap", withKeys,
 		archiverDir+"gaps.go", "run.Entries = run.Entries[:i+1]", ""),
 	backupsWithout("a log keeps a gap's entries until it has filled it", withKeys,
-		archiverDir+"gaps.go", `!unseated && a.Status().Error != ""`, "true"),
+		archiverDir+"gaps.go", `!nonVoter && a.Status().Error != ""`, "true"),
 }
 
 var backupCommandRules = []mutant{

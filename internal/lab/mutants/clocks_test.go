@@ -20,7 +20,7 @@ var ticketRules = []mutant{
 	without("late tickets serve in the next round", "late_tickets_serve_in_the_next_round", noResuming,
 		edit{"election.go", "false, r.gathered, r.repeats+1", "false, r.held, r.repeats+1"}),
 	without("a leader refuses votes", "leader_gives_no_ticket", twoLeaders,
-		edit{"election.go", "objection = protocol.StillPromised", ""}),
+		edit{"election.go", "objection = protocol.StillGranted", ""}),
 }
 
 var readRules = []mutant{
@@ -41,7 +41,7 @@ var readRules = []mutant{
 // These cost time or a copy, and never an answer.
 var timerRules = []mutant{
 	without("the promise follows the delays", "timers_follow_the_network", unexpected,
-		edit{"timers.go", "max(t.Promise, min(max(expected, n.renewals.Value(n.awake))*3/2, longPromise))", "t.Promise + 0*expected"}),
+		edit{"timers.go", "max(t.Grant, min(max(expected, n.renewals.Value(n.awake))*3/2, longGrant))", "t.Grant + 0*expected"}),
 	without("the promise follows the pauses", "timers_follow_the_pauses", unexpected,
 		edit{"timers.go", "n.renewals.Add(n.now-before, n.awake)", ""}, edit{"timers.go", " + n.pauses.Value(n.awake)", ""}),
 	without("an outage does not lengthen the timers", "failover_is_quick_after_an_outage", unexpected,

@@ -53,7 +53,7 @@ var systemMutants = []systemMutant{
 	systemWithout("a dead site is voted out", clustersim.Resumes, 1,
 		edit{"seats.go", "range (before &^ l.verdict.fit).All()", "range (before &^ before).All()"}),
 	systemWithout("a hold that is due is released", clustersim.Expiry, 1,
-		edit{"../engine/sweep.go", "m.currentHold(key, new(decision))", ""}),
+		edit{"../engine/sweep.go", "m.currentHold(key, new(schema.Decision))", ""}),
 }
 
 func TestRandomSchedulesMissEachRuleOfTheSystem(t *testing.T) {

@@ -131,11 +131,22 @@ func (rp *replays) compare(outcomes []outcome, replies []any) {
 		case record == nil:
 			rp.trial.docket.breach(Durable, "replay", "%v was answered at %s at %.3f s, and its id is unknown at %.3f s",
 				o.command, o.entry, o.at.Seconds(), rp.trial.Now().Seconds())
-		case shown(again) != shown(o.answer):
+		case shown(balanceIn(again)) != shown(o.answer):
 			rp.trial.docket.breach(Linearizable, "replay", "%v was answered %v at %s at %.3f s, and %v at %.3f s",
 				o.command, o.answer, o.entry, o.at.Seconds(), again, rp.trial.Now().Seconds())
 		}
 	}
+}
+
+// balanceIn reduces the receipt of a POST to its balance, which is all that the load keeps of the first answer.
+func balanceIn(answer any) any {
+	pairs, _ := answer.([]any)
+	for pair := range slices.Chunk(pairs, 2) {
+		if shown(pair[0]) == "balance" {
+			return pair[len(pair)-1]
+		}
+	}
+	return answer
 }
 
 func (rp *replays) judge() {

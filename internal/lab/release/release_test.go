@@ -53,9 +53,13 @@ func TestOneCommandBuildsEveryRelease(t *testing.T) {
 			}
 			mustRun(t, unpacked, "test", "-x", "holdout-lab")
 			mustRun(t, unpacked, "cp", "THIRD-PARTY-NOTICES.txt", checkout)
-			if system == runtime.GOOS && arch == runtime.GOARCH && !strings.HasPrefix(mustRun(t, unpacked, "./holdout", "--version"), "holdout "+format.Release) {
+			if system != runtime.GOOS || arch != runtime.GOARCH {
+				continue
+			}
+			if !strings.HasPrefix(mustRun(t, unpacked, "./holdout", "--version"), "holdout "+format.Release) {
 				t.Error("--version does not name the release")
 			}
+			mustRun(t, unpacked, "go", "build", "-trimpath", "./examples/go", "./examples/wallet")
 		}
 	}
 	for _, copied := range regexp.MustCompile(`(?m)^COPY (\S+)`).FindAllStringSubmatch(mustRun(t, root, "cat", "deploy/Containerfile"), -1) {

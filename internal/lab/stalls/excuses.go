@@ -7,7 +7,7 @@ import (
 	"holdout/internal/cluster"
 )
 
-// These repeat the timers of docs/protocol.md. They are not taken from the
+// These repeat the timers of internal/voting/ARGUMENT.md. They are not taken from the
 // servers' code, so that a timer which becomes too short there fails the tests.
 const (
 	// unseen is how much of a silence a probe can miss: a heartbeat, and probeEvery.

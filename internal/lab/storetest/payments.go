@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/format"
 	"holdout/internal/posting"
 	"holdout/internal/posting/stored"
@@ -60,7 +61,7 @@ func (p *Payments) Next(commands int) []byte {
 
 // EffectsOf is the naive twin of package expanded: it gives every record that an entry writes at a site's stores.
 func EffectsOf(data []byte) (effects []engine.Effect) {
-	entry, err := engine.DecodeEntry(data)
+	entry, err := logentry.DecodeEntry(data)
 	for _, e := range entry.Effects {
 		if _, isBlock := posting.ParseKey(e.Key); !isBlock {
 			effects = append(effects, e)

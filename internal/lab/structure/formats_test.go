@@ -16,7 +16,7 @@ const oldestFormat = "Fourth"
 // readers are the files and packages that may tell the formats before format.Oldest apart, and what they read or refuse.
 var readers = map[string]string{
 	"cluster/file.go":             "cluster files",
-	"engine/entry.go":             "entries",
+	"engine/logentry/entry.go":    "entries",
 	"storage/":                    "folders, logs and backups",
 	"net/transport/formats.go":    "the hello that raises nothing",
 	"net/transport/handshake.go":  "an older peer",

@@ -27,7 +27,7 @@ type layer struct {
 }
 
 func readTable(t *testing.T) map[string]layer {
-	page, err := os.ReadFile(root + "/docs/development.md")
+	page, err := os.ReadFile(root + "/internal/README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -83,13 +83,13 @@ func TestTheTableListsEveryPackage(t *testing.T) {
 	table, exists := readTable(t), map[string]bool{}
 	for _, s := range readSources(t) {
 		if _, listed := table[s.pkg]; !listed && !exists[s.pkg] {
-			t.Errorf("docs/development.md does not list %s", s.pkg)
+			t.Errorf("internal/README.md does not list %s", s.pkg)
 		}
 		exists[s.pkg] = true
 	}
 	for pkg := range table {
 		if !exists[pkg] {
-			t.Errorf("docs/development.md lists %s, which does not exist", pkg)
+			t.Errorf("internal/README.md lists %s, which does not exist", pkg)
 		}
 	}
 }
@@ -100,7 +100,7 @@ func TestImportsRunDownward(t *testing.T) {
 	for _, s := range readSources(t) {
 		for _, imported := range s.imports() {
 			if pkg, ours := strings.CutPrefix(imported, internal); ours && table[listedAs(pkg)].rank < table[s.pkg].rank {
-				t.Errorf("%s imports %s, which is above it in docs/development.md", s.path, pkg)
+				t.Errorf("%s imports %s, which is above it in internal/README.md", s.path, pkg)
 			}
 		}
 	}

@@ -171,7 +171,7 @@ func TestTheUpgradeCanBeFinishedAfterAForcedRecovery(t *testing.T) {
 	finishUpgrade(t, d, "--ignore", "ash,chi,dal,sjc")
 	must(t, resend(t, d, "TRANSFER", "rent", "alice", "bob", 70))
 	expect(t, d, "BALANCE alice bob", "[[-30 60] [70 0]]")
-	if !d.Status().ExpiryPaused {
+	if !d.StatusFromLeader().ExpiryPaused {
 		t.Error("the upgrade has ended the pause")
 	}
 }

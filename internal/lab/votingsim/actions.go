@@ -10,7 +10,7 @@ import (
 
 var setupRules = []prose.Rule[action]{
 	// Timing must be set before the cluster starts.
-	{Form: "the election timeout is {time}", Means: func(t *telling) { t.timing.Promise = t.time() }},
+	{Form: "the election timeout is {time}", Means: func(t *telling) { t.timing.Grant = t.time() }},
 	{Form: "the lag bound is {time}", Means: func(t *telling) { t.timing.LagBound = t.time() }},
 	{Form: "the minimum link rate is {fraction} Mbit/s", Means: func(t *telling) { t.timing.MinLinkRate = uint64(t.fraction() * 1e6 / 8) }},
 	{Form: "sites may hold up writes for {time}", Means: func(t *telling) { t.timing.Stall = t.time() }},
@@ -80,6 +80,10 @@ var hostRules = []prose.Rule[action]{
 	{Form: "the gateways? of {hosts} returns?", Means: func(t *telling) { t.clients.deadGateways &^= t.who() }},
 	{Form: "{hosts} loses? a store", Means: toEach((*host).killStore)},
 	{Form: "the stores of {hosts} stall", Means: toEach((*host).stallStores)},
+	{Form: "the stores of {hosts} trail by {time}", Means: func(t *telling) {
+		who, by := t.who(), t.time()
+		t.each(who, func(h *host) { h.stores.trailBy = by })
+	}},
 	{Form: "the stores of {hosts} are cold", Means: toEach((*host).chillStores)},
 	{Form: "the logs? of {hosts} (has|have) no room to grow", Means: toEach((*host).crampLog)},
 	{Form: "the stores of {hosts} recover", Means: toEach((*host).mendStores)},

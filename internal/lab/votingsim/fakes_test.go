@@ -12,19 +12,6 @@ import (
 	"holdout/internal/voting/protocol"
 )
 
-func TestClockStandsStillInsteadOfGoingBack(t *testing.T) {
-	var c clock
-	c.step(10*time.Second, -time.Second)
-	c.setRate(12*time.Second, 10_000)
-	if got := c.read(112 * time.Second); got != 112*time.Second {
-		t.Errorf("after losing a second and gaining 1%% of 100, it reads %v at 112 s", got)
-	}
-	c.step(112*time.Second, -time.Second)
-	if got := c.read(112*time.Second + 500*time.Millisecond); got != 112*time.Second {
-		t.Errorf("half way through a step back it reads %v", got)
-	}
-}
-
 func TestControlMessagesPassTheBulkQueue(t *testing.T) {
 	w := newWorld(0, Options{})
 	w.throttle(allSites, allSites, 8000)

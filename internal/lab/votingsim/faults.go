@@ -122,7 +122,7 @@ func (h *host) mendStores() {
 	if h.stores.dead || h.stores.stalled || h.stores.cold {
 		h.w.tracef("%v's stores recover", h)
 	}
-	h.stores.dead, h.stores.stalled, h.stores.cold = false, false, false
+	h.stores.dead, h.stores.stalled, h.stores.cold, h.stores.trailBy = false, false, false, 0
 }
 
 // mend undoes all that is wrong with the host itself.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"holdout/internal/lab/votingsim/hostclock"
 	"holdout/internal/logpos"
 	"holdout/internal/voting"
 	"holdout/internal/voting/protocol"
@@ -28,7 +29,7 @@ type host struct {
 
 	w       *world
 	id      quorum.Host
-	clock   clock
+	clock   hostclock.Clock
 	wildTil time.Duration // until when a lease may rest on an error of that clock
 	disk    disk
 	// lost holds what the disk had each time it was rolled back or emptied.
@@ -47,7 +48,7 @@ type host struct {
 
 func newHost(w *world, id quorum.Host) *host {
 	h := &host{w: w, id: id, disk: disk{slowest: usualSync}}
-	h.clock.reading = upTo(w.dice, 1000*time.Second)
+	h.clock = hostclock.New(0, upTo(w.dice, 1000*time.Second))
 	if allSites.Has(id) {
 		h.disk.apply(voting.Genesis(w.config(id)))
 		h.disk.stored = h.disk.base.Index
@@ -59,7 +60,7 @@ func newHost(w *world, id quorum.Host) *host {
 
 func (h *host) String() string { return placeNames[h.id] }
 
-func (h *host) now() voting.Time { return h.clock.read(h.w.now) }
+func (h *host) now() voting.Time { return h.clock.Read(h.w.now) }
 
 // runs reports whether the process of that start is still alive.
 func (h *host) runs(start int) bool { return h.process != nil && h.starts == start }

@@ -60,7 +60,7 @@ func snubbing(h *host, to quorum.Host, answer protocol.Body) protocol.Body {
 func agreeing(h *host, to quorum.Host, answer protocol.Body) protocol.Body {
 	switch a := answer.(type) {
 	case *protocol.HeartbeatReply:
-		return &protocol.HeartbeatReply{Term: a.For, For: a.For, Sent: a.Sent, Promise: a.Promise, Nonce: a.Nonce, Vouched: true, Marker: h.markers[to]}
+		return &protocol.HeartbeatReply{Term: a.For, For: a.For, Sent: a.Sent, Grant: a.Grant, Nonce: a.Nonce, Vouched: true, Marker: h.markers[to]}
 	case *protocol.VoteReply:
 		return &protocol.VoteReply{Round: a.Round, Ticket: 1}
 	}

@@ -122,14 +122,14 @@ func (s *schedule) drawConditions() {
 	s.keepEntries = oneOf[logpos.Index](s.world, 0, 0, 16, 64)
 	s.encodes = s.oneIn(8)
 	s.clients.writeBytes = oneOf(s.world, 8, 8, 1000)
-	s.timing.Promise = oneOf(s.world, s.timing.Promise, s.timing.Promise, s.timing.Promise, longTimeout)
+	s.timing.Grant = oneOf(s.world, s.timing.Grant, s.timing.Grant, s.timing.Grant, longTimeout)
 	s.maxStep = clockStep
 	if s.oneIn(2) {
 		// Two clocks then differ by up to 2%, which takes its share of the drift.
 		s.each(allHosts, func(h *host) { h.setClockRate(s.dice.Int64N(20_001) - 10_000) })
 		s.maxStep -= longTimeout / 40
 	}
-	s.tracef("logs keep %d entries (0 is all); writes have %d bytes; the election timeout is %v", s.keepEntries, s.clients.writeBytes, s.timing.Promise)
+	s.tracef("logs keep %d entries (0 is all); writes have %d bytes; the election timeout is %v", s.keepEntries, s.clients.writeBytes, s.timing.Grant)
 }
 
 func (w *world) startCluster() {

@@ -81,7 +81,7 @@ func (l layout) inOneRegion(sites quorum.HostSet) bool {
 	return sites&^regionOf(l.regions, listed(sites)[0]) == 0
 }
 
-// mayVoteTogether is the first rule for twins in docs/protocol.md.
+// mayVoteTogether is the first rule for twins in internal/voting/ARGUMENT.md.
 func (l layout) mayVoteTogether(sites quorum.HostSet) bool {
 	return sites.Len() <= 2 || !slices.ContainsFunc(l.regions, func(region quorum.HostSet) bool { return (region & sites).Len() > 1 })
 }

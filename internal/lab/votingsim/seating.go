@@ -8,7 +8,7 @@ import (
 )
 
 // A seating is the judge's own reading of a protocol.Membership, with the quorum
-// arithmetic done again from docs/protocol.md. Unless it is joint, its halves are equal.
+// arithmetic done again from internal/voting/ARGUMENT.md. Unless it is joint, its halves are equal.
 type seating struct {
 	old, new half
 	joint    bool

@@ -12,8 +12,8 @@ import (
 func TestLongestElectionTimeoutKeepsPromise5(t *testing.T) {
 	runSeeds(t, func(seed uint64, options Options) (Outcome, error) {
 		s := &schedule{world: newWorld(seed, options)}
-		for s.timing.Promise = 5 * time.Second; s.timing.Validate() != nil; {
-			s.timing.Promise -= 100 * time.Millisecond
+		for s.timing.Grant = 5 * time.Second; s.timing.Validate() != nil; {
+			s.timing.Grant -= 100 * time.Millisecond
 		}
 		return s.outcome, s.play(func() {
 			s.startCluster()
@@ -33,7 +33,7 @@ func TestExtremeSettingsKeepThePromises(t *testing.T) {
 	runSeeds(t, func(seed uint64, options Options) (Outcome, error) {
 		return runSchedule(seed, options, func(s *schedule) {
 			s.timing.LagBound = oneOf(s.world, voting.LeastLagBound, voting.LongestLagBound)
-			s.timing.Promise = max(s.timing.Promise, oneOf(s.world, 0, time.Second, 5*time.Second))
+			s.timing.Grant = max(s.timing.Grant, oneOf(s.world, 0, time.Second, 5*time.Second))
 			s.startCluster()
 			s.shrinkTo(1+s.dice.IntN(5), oneOf(s.world, 3, 3, 3, 2, 1, 0))
 			s.keepBackups()

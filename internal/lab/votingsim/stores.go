@@ -23,6 +23,26 @@ type stores struct {
 	cold      bool // their caches are empty
 	cramped   bool // the log has no room to grow for them
 	rebuiltAt time.Duration
+	trailBy   time.Duration // how long after its release they apply an entry
+	backlog   []dueEntry
+}
+
+type dueEntry struct {
+	index logpos.Index
+	at    time.Duration
+}
+
+// due takes the released index, and gives the one that they may apply now.
+func (st *stores) due(released logpos.Index, now time.Duration) (index logpos.Index) {
+	if st.trailBy == 0 {
+		st.backlog = nil
+		return released
+	}
+	st.backlog = append(st.backlog, dueEntry{released, now + st.trailBy})
+	for ; st.backlog[0].at <= now; st.backlog = st.backlog[1:] {
+		index = st.backlog[0].index
+	}
+	return index
 }
 
 // advanceStores applies what is released, or copies from a peer if the log no
@@ -34,7 +54,7 @@ func (s *site) advanceStores() protocol.Copy {
 	case st.applied < s.disk.base.Index:
 		s.rebuildStores()
 	default:
-		st.applied = max(st.applied, s.released.Index)
+		st.applied = max(st.applied, st.due(s.released.Index, s.w.now))
 		if st.applied >= s.disk.stored+flushEvery {
 			s.disk.stored = st.applied
 		}

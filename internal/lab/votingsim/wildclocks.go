@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/lab/votingsim/hostclock"
 	"holdout/internal/voting/quorum"
 )
 
@@ -19,7 +20,7 @@ const (
 
 // allowedError is how far a clock may err within one promise, beyond an ordinary rate.
 // Only a long election timeout leaves room for that, since no lease lasts over 600 ms.
-func (w *world) allowedError() time.Duration { return max(0, w.timing.Promise-700*time.Millisecond) }
+func (w *world) allowedError() time.Duration { return max(0, w.timing.Grant-700*time.Millisecond) }
 
 // allowedStep is allowedError, less what clocks that run at an ordinary rate have used of the same room.
 // A step back lengthens a lease, and a step ahead shortens a promise.
@@ -27,22 +28,22 @@ func (w *world) allowedStep(by time.Duration) time.Duration {
 	const longestLease = float64(600 * time.Millisecond)
 	var gain, loss float64
 	w.each(allHosts, func(h *host) {
-		rate := float64(max(-ordinaryRate, min(h.clock.ppm, ordinaryRate))) / 1e6
+		rate := float64(max(-ordinaryRate, min(h.clock.Rate(), ordinaryRate))) / 1e6
 		gain, loss = max(gain, rate), max(loss, -rate)
 	})
-	room := float64(w.timing.Promise)*(1-loss)/(1+gain) - longestLease
+	room := float64(w.timing.Grant)*(1-loss)/(1+gain) - longestLease
 	if by > 0 {
-		room = float64(w.timing.Promise) - longestLease*(1+gain)/(1-loss)
+		room = float64(w.timing.Grant) - longestLease*(1+gain)/(1-loss)
 	}
 	return max(0, min(w.allowedError(), time.Duration(room)))
 }
 
 func (h *host) stepClock(by time.Duration) {
 	h.w.tracef("%v's clock steps by %v", h, by)
-	h.clock.step(h.w.now, by)
+	h.clock.Step(h.w.now, by)
 	again := h.w.lastStep != h.w.now && h.w.now < h.w.lastStep+aftermath
 	if by.Abs() > h.w.allowedStep(by) || again {
-		h.wildTil = max(h.wildTil, h.w.now+h.clock.floor-min(h.clock.floor, h.clock.reading)+aftermath)
+		h.wildTil = max(h.wildTil, h.w.now+max(0, h.clock.Arrears(h.w.now))+aftermath)
 	}
 	h.w.lastStep = h.w.now
 }
@@ -52,17 +53,17 @@ func (h *host) setClockRate(ppm int64) {
 	if h.runsWild() {
 		h.wildTil = max(h.wildTil, h.w.now+aftermath)
 	}
-	h.clock.setRate(h.w.now, ppm)
+	h.clock.SetRate(h.w.now, ppm)
 }
 
 func (h *host) runsWild() bool {
-	ppm := max(h.clock.ppm, -h.clock.ppm)
-	return ppm > ordinaryRate && h.w.timing.Promise/1e6*time.Duration(ppm) > h.w.allowedError()
+	ppm := max(h.clock.Rate(), -h.clock.Rate())
+	return ppm > ordinaryRate && h.w.timing.Grant/1e6*time.Duration(ppm) > h.w.allowedError()
 }
 
 // keepsTime reports whether the host's clock has lately been good enough for leases.
 func (h *host) keepsTime() bool {
-	return !h.runsWild() && h.w.now >= h.wildTil && h.clock.floor-h.clock.raw(h.w.now) <= h.w.allowedError()
+	return !h.runsWild() && h.w.now >= h.wildTil && h.clock.Arrears(h.w.now) <= h.w.allowedError()
 }
 
 func (w *world) allKeepTime() bool {
@@ -73,7 +74,7 @@ func (w *world) allKeepTime() bool {
 func (h *host) mendClock() {
 	if !h.keepsTime() {
 		h.w.tracef("%v's clock is mended", h)
-		h.clock, h.wildTil = clock{set: h.w.now, reading: h.now()}, h.w.now+aftermath
+		h.clock, h.wildTil = hostclock.New(h.w.now, h.now()), h.w.now+aftermath
 	}
 }
 
@@ -100,7 +101,7 @@ var clockMischiefs = []mischief{
 		s.each(h.set()|s.someOf(allHosts), func(h *host) { h.stepClock(by) })
 	}},
 	// A machine that boots starts its monotonic clock afresh.
-	{1, func(s *schedule, h *host) { h.kill(); h.clock = clock{set: s.now}; h.start() }},
+	{1, func(s *schedule, h *host) { h.kill(); h.clock = hostclock.New(s.now, 0); h.start() }},
 	{2, (*schedule).rushPromises},
 	{3, (*schedule).forgetVote},
 }

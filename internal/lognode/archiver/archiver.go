@@ -97,7 +97,7 @@ type Archiver struct {
 
 // A stall says since when the archive has ended at one position, although the repository takes writes.
 type stall struct {
-	at    backuprepo.Stamp
+	at    backuprepo.Position
 	since time.Time
 }
 
@@ -150,8 +150,8 @@ func (a *Archiver) turn(ctx context.Context) (more bool, err error) {
 		return false, err
 	}
 	head := a.survey.head.Last
-	ownEnd := backuprepo.Stamp{Era: released.Term.Era(), Index: released.Index}
-	end := slices.MaxFunc([]backuprepo.Stamp{head, a.survey.snapshot.Stamp}, backuprepo.Stamp.Compare)
+	ownEnd := backuprepo.Position{Era: released.Term.Era(), Index: released.Index}
+	end := slices.MaxFunc([]backuprepo.Position{head, a.survey.snapshot.Position}, backuprepo.Position.Compare)
 	if end.Compare(ownEnd) <= 0 || !leading {
 		a.turnsBehind = 0
 	} else if a.turnsBehind++; a.turnsBehind > turnsOfAStaleLeader {
@@ -161,11 +161,11 @@ func (a *Archiver) turn(ctx context.Context) (more bool, err error) {
 		return false, nil
 	}
 	if head.Era != released.Term.Era() {
-		head = backuprepo.Stamp{} // each era has an archive of its own
+		head = backuprepo.Position{} // each era has an archive of its own
 	}
-	after, fresh, patience := head.Index, false, takeOverAfter
+	after, fresh, timeout := head.Index, false, takeOverAfter
 	if leading {
-		patience += leaderDelay
+		timeout += leaderDelay
 	}
 	if base := a.Log.Base().Index; head.Index < max(base, 1) {
 		after, fresh = max(base, 1), true
@@ -175,7 +175,7 @@ func (a *Archiver) turn(ctx context.Context) (more bool, err error) {
 			}
 		}
 	}
-	if (fresh || !a.archiving()) && (catchingUp || a.releasedBefore(patience) <= head.Index) {
+	if (fresh || !a.archiving()) && (catchingUp || a.releasedBefore(timeout) <= head.Index) {
 		return false, nil
 	}
 	run, fresh, err := a.nextRun(after, released, fresh)
@@ -240,7 +240,7 @@ func (a *Archiver) compareEnd(s backuprepo.Segment, released logpos.Position) lo
 // The age of the entry proves nothing: the time counts only while the archive stands still, the repository
 // takes writes, and no other log has the entry, since an upload may take any time. But no log is waited for once a snapshot leads into this one,
 // because the wait would then keep the newest writes from being restorable.
-func (a *Archiver) gapIsUnavoidable(ctx context.Context, head backuprepo.Stamp, era uint64) (bool, error) {
+func (a *Archiver) gapIsUnavoidable(ctx context.Context, head backuprepo.Position, era uint64) (bool, error) {
 	if a.stall == nil || a.stall.at != head {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
@@ -264,7 +264,7 @@ func (a *Archiver) gapIsUnavoidable(ctx context.Context, head backuprepo.Stamp, 
 
 func (a *Archiver) archiving() bool { return a.wrote.Site != "" && a.survey.head == a.wrote }
 
-// noteRelease forgets what was released longer ago than any patience.
+// noteRelease forgets what was released longer ago than any timeout.
 func (a *Archiver) noteRelease(index logpos.Index) {
 	a.releases = append(a.releases, release{index, time.Now()})
 	for len(a.releases) > 1 && time.Since(a.releases[1].seen) >= takeOverAfter+leaderDelay {

@@ -43,7 +43,7 @@ func (a *Archiver) fillFromDropped(ctx context.Context, repository *backuprepo.R
 	released, _ := a.Released()
 	former := &Archiver{Config: a.Config}
 	former.Log = continuedLog{dropped, logpos.History{End: released, Terms: a.Log.Lineage()}}
-	end, err := former.fillAll(ctx, repository, backuprepo.Stamp{Era: dropped.end.Term.Era(), Index: dropped.Base().Index}, released)
+	end, err := former.fillAll(ctx, repository, backuprepo.Position{Era: dropped.end.Term.Era(), Index: dropped.Base().Index}, released)
 	if err == nil && end.Index >= dropped.end.Index && released.Index >= dropped.end.Index {
 		a.dropped.CompareAndSwap(dropped, nil)
 	}

@@ -27,7 +27,7 @@ var errBehindGap = errors.New("this log has not reached the end of the gap")
 
 // fillGaps uploads what other sites had to leave out, as while this log was down or paused.
 func (a *Archiver) fillGaps(ctx context.Context) {
-	var checked backuprepo.Stamp
+	var checked backuprepo.Position
 	for clock.Sleep(ctx, fillEvery) {
 		repository := a.opened.Load()
 		if repository == nil {
@@ -37,7 +37,7 @@ func (a *Archiver) fillGaps(ctx context.Context) {
 			a.fillFromDropped(ctx, repository, dropped)
 		}
 		released, _ := a.Released()
-		if base := (backuprepo.Stamp{Era: released.Term.Era(), Index: a.Log.Base().Index}); checked.Compare(base) < 0 {
+		if base := (backuprepo.Position{Era: released.Term.Era(), Index: a.Log.Base().Index}); checked.Compare(base) < 0 {
 			checked = base
 		}
 		if end, err := a.fillAll(ctx, repository, checked, released); err == nil { // otherwise it tries again, and the turns report what ails the repository
@@ -48,7 +48,7 @@ func (a *Archiver) fillGaps(ctx context.Context) {
 }
 
 // fillAll returns the end of the archive.
-func (a *Archiver) fillAll(ctx context.Context, repository *backuprepo.Repository, from backuprepo.Stamp, released logpos.Position) (backuprepo.Stamp, error) {
+func (a *Archiver) fillAll(ctx context.Context, repository *backuprepo.Repository, from backuprepo.Position, released logpos.Position) (backuprepo.Position, error) {
 	gaps, end, err := repository.Gaps(ctx, from)
 	for _, gap := range gaps {
 		err = errors.Join(err, a.fill(ctx, repository, gap, released))
@@ -58,8 +58,8 @@ func (a *Archiver) fillAll(ctx context.Context, repository *backuprepo.Repositor
 
 // Spares returns the index up to which no gap can need this log's entries.
 // While the repository fails, only a log without a vote keeps any for that, since it may be the one that is cut off.
-func (a *Archiver) Spares(unseated bool) logpos.Index {
-	if !unseated && a.Status().Error != "" {
+func (a *Archiver) Spares(nonVoter bool) logpos.Index {
+	if !nonVoter && a.Status().Error != "" {
 		return math.MaxUint64
 	}
 	return logpos.Index(a.checked.Load())

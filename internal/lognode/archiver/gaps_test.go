@@ -152,7 +152,7 @@ func TestAFillEndsWithItsGap(t *testing.T) {
 		r := settled(t)
 		ash := r.leaveAGap()
 		before := r.expectTimeline(true, false).Segments
-		gaps, _, err := r.repository().Gaps(t.Context(), backuprepo.Stamp{})
+		gaps, _, err := r.repository().Gaps(t.Context(), backuprepo.Position{})
 		r.must(err)
 		ash.start("ash")
 		r.pass(10 * time.Second)

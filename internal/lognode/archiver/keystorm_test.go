@@ -135,7 +135,7 @@ func (s *keyStorm) expectRestoreWithTheKeyAlone() {
 	p, err := reader.Resolve(ctx, backuprepo.Target{})
 	s.must(err)
 	s.must(p.Records(ctx, cluster.AllPartitions(), func(_, _ []byte) error { return nil }))
-	if status.Doubt != "" || p.Stamp.Time().Before(status.Restorable) || p.At != s.entries()[p.At.Index].Moment {
+	if status.Doubt != "" || p.Position.Time().Before(status.Restorable) || p.At != s.entries()[p.At.Index].Moment {
 		s.t.Errorf("a restore reaches %+v, and the status is %+v", p.At, status)
 	}
 }

@@ -27,8 +27,8 @@ type survey struct {
 	snapshot backuprepo.Snapshot // the newest that the log can be applied to
 	about    backuprepo.About    // of the snapshot aboutID, which refresh keeps the same
 	aboutID  string
-	reach    backuprepo.Stamp   // how far the archive leads from there without a gap
-	head     backuprepo.Segment // the one that ends last
+	reach    backuprepo.Position // how far the archive leads from there without a gap
+	head     backuprepo.Segment  // the one that ends last
 }
 
 // refresh brings the survey up to date.
@@ -88,11 +88,11 @@ func (a *Archiver) newSurvey(ctx context.Context) (*survey, error) {
 		return nil, err
 	}
 	if s.snapshot.ID != "" {
-		err = s.listSegments(ctx, s.snapshot.Stamp)
+		err = s.listSegments(ctx, s.snapshot.Position)
 	}
 	if err == nil && s.head.Site == "" { // the archive may end before the snapshot, and this log may be able to go on from there
 		released, _ := a.Released()
-		err = s.listSegments(ctx, backuprepo.Stamp{Era: released.Term.Era(), Index: a.Log.Base().Index})
+		err = s.listSegments(ctx, backuprepo.Position{Era: released.Term.Era(), Index: a.Log.Base().Index})
 	}
 	if err != nil {
 		return nil, err
@@ -108,7 +108,7 @@ func (s *survey) update(ctx context.Context) (consistent bool, err error) {
 	}
 	from := s.head.Last
 	if next.snapshot != s.snapshot && next.snapshot.Compare(from) < 0 {
-		from = next.snapshot.Stamp
+		from = next.snapshot.Position
 	}
 	next.head = backuprepo.Segment{}
 	if err := next.listSegments(ctx, from); err != nil || next.head.Last.Compare(s.head.Last) < 0 {
@@ -125,7 +125,7 @@ func (s *survey) gapIsBeingFilled(ctx context.Context) (filling bool, err error)
 	if s.snapshot.ID == "" || s.reach.Compare(s.head.Last) >= 0 {
 		return false, nil
 	}
-	err = s.repository.Segments(ctx, backuprepo.Stamp{Era: s.reach.Era, Index: s.reach.Index + 1}, func(first backuprepo.Segment) bool {
+	err = s.repository.Segments(ctx, backuprepo.Position{Era: s.reach.Era, Index: s.reach.Index + 1}, func(first backuprepo.Segment) bool {
 		filling = first.Extends(s.reach)
 		return false
 	})
@@ -134,17 +134,17 @@ func (s *survey) gapIsBeingFilled(ctx context.Context) (filling bool, err error)
 
 // findSnapshot moves on to the newest snapshot, and reports whether the one before is still there.
 func (s *survey) findSnapshot(ctx context.Context) (consistent bool, err error) {
-	snapshots, err := s.repository.SnapshotsFrom(ctx, s.snapshot.Stamp)
+	snapshots, err := s.repository.SnapshotsFrom(ctx, s.snapshot.Position)
 	consistent = s.snapshot.ID == "" || slices.Contains(snapshots, s.snapshot)
 	for _, snapshot := range snapshots {
-		if !snapshot.Leaderless && snapshot.Compare(s.snapshot.Stamp) > 0 {
-			s.snapshot, s.reach = snapshot, snapshot.Stamp
+		if !snapshot.Leaderless && snapshot.Compare(s.snapshot.Position) > 0 {
+			s.snapshot, s.reach = snapshot, snapshot.Position
 		}
 	}
 	return consistent, err
 }
 
-func (s *survey) listSegments(ctx context.Context, from backuprepo.Stamp) error {
+func (s *survey) listSegments(ctx context.Context, from backuprepo.Position) error {
 	return s.repository.Segments(ctx, from, func(segment backuprepo.Segment) bool {
 		s.add(segment)
 		return true

@@ -137,8 +137,8 @@ type trim struct {
 	heldBy cluster.Process
 }
 
-func trimOf(table *Table, now voting.Time, unseated bool) trim {
-	upTo, need := table.Needs(now, base).Trim(wanted, forced, unseated)
+func trimOf(table *Table, now voting.Time, nonVoter bool) trim {
+	upTo, need := table.Needs(now, base).Trim(wanted, forced, nonVoter)
 	return trim{upTo, need.For}
 }
 
@@ -148,13 +148,13 @@ type trimCase struct {
 	upTo          logpos.Index
 }
 
-func expectTrims(t *testing.T, unseated bool, cases []trimCase) {
+func expectTrims(t *testing.T, nonVoter bool, cases []trimCase) {
 	for _, test := range cases {
 		table, want := newTable(), trim{test.upTo, "chi/store-0"}
 		if hear(table, nil, reports{"chi/store-1": at(900)}); test.upTo == wanted {
 			want.heldBy = ""
 		}
-		if got := trimOf(table, hear(table, test.silent, test.heard), unseated); got != want {
+		if got := trimOf(table, hear(table, test.silent, test.heard), nonVoter); got != want {
 			t.Errorf("%s: got %+v, want %+v", test.name, got, want)
 		}
 	}

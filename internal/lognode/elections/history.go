@@ -1,5 +1,5 @@
 // Package elections keeps the cluster's milestones: each election, resignation and
-// change of seats, with its reason.
+// change of membership, with its reason.
 //
 // They cannot live in the log, which is trimmed, and which a resigning leader can
 // no longer write. But a milestone never changes and has the same name at every

@@ -22,19 +22,20 @@ import (
 	"holdout/internal/wire"
 )
 
-// TickEvery is how often Tick should be called.
+// TickEvery is how often Tick should be called. It is close to leastTimeout, so a late store is noticed though no further fetch comes.
 const TickEvery = 10 * time.Millisecond
 
 const (
-	// A store is late once it has owed an answer for leastPatience, and for patienceFactor
+	// A store is late once it has owed an answer for leastTimeout, and for timeoutFactor
 	// times as long as the quickest store usually takes. When all are slow the cause is the
 	// load, and hedges would only add to it.
-	leastPatience  = 8 * time.Millisecond
-	patienceFactor = 4
+	leastTimeout  = 8 * time.Millisecond
+	timeoutFactor = 4
 	// A store that is bypassFactor times as late is sent nothing more until it has answered.
 	bypassFactor = 10
-	// lostAfter is when an answer is no longer expected.
-	lostAfter  = 500 * time.Millisecond
+	// lostAfter is when an answer is no longer expected. By then the routes have passed over a dead store, and the asker has repeated its fetch.
+	lostAfter = 500 * time.Millisecond
+	// probeEvery is half of leastTimeout, so that a store which has just stalled is found late without a probe behind every read.
 	probeEvery = 4 * time.Millisecond
 	// probeBit is in the IDs of probes, and in none of the sequencer's.
 	probeBit = 1 << 63
@@ -103,7 +104,7 @@ func (h *Hedger) expect(now voting.Time, store cluster.Process, f *wire.Fetch) b
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	q := h.queueOf(queueName{store, f.Exact})
-	if q.waited(now) > bypassFactor*h.patience(q) {
+	if q.waited(now) > bypassFactor*h.timeout(q) {
 		return h.hedge(f, store)
 	}
 	if q.owed = append(q.owed, owed{f, now, !f.Exact}); f.Exact {
@@ -131,7 +132,7 @@ func (h *Hedger) Answered(now voting.Time, store cluster.Process, id uint64) (pr
 	switch {
 	case probe:
 		q.forget(0, i+1)
-	case took <= h.patience(q): // so what has been hedged before it was lost, or is held up alone
+	case took <= h.timeout(q): // so what has been hedged before it was lost, or is held up alone
 		q.forget(i, i+1)
 		q.forget(0, min(i, q.hedged))
 	default:
@@ -167,8 +168,8 @@ func (h *Hedger) queueOf(name queueName) *queue {
 	return h.queues[name]
 }
 
-func (h *Hedger) patience(q *queue) time.Duration {
-	return max(leastPatience, patienceFactor*h.usual[q.exact])
+func (h *Hedger) timeout(q *queue) time.Duration {
+	return max(leastTimeout, timeoutFactor*h.usual[q.exact])
 }
 
 // chase sends the probe that is due, and hedges all that a late store owes.
@@ -179,7 +180,7 @@ func (h *Hedger) chase(now voting.Time, q *queue) {
 		h.send(q.store, probe)
 		q.owed, q.probedAt, q.unprobed = append(q.owed, owed{probe, now, true}), now, 0
 	}
-	if q.waited(now) <= h.patience(q) {
+	if q.waited(now) <= h.timeout(q) {
 		return
 	}
 	for ; q.hedged < len(q.owed); q.hedged++ {

@@ -112,7 +112,7 @@ func TestTheNearestCopyStandsInForAPausedStore(t *testing.T) {
 	forReadsAndPrefetches(t, func(r *rig, exact bool) {
 		first := r.ask(exact)
 		r.answer("chi/store-1")
-		r.pass(leastPatience)
+		r.pass(leastTimeout)
 		r.wantAsked("ash", first, false)
 		r.pass(ms)
 		r.wantAsked("ash", first, true)
@@ -123,7 +123,7 @@ func TestTheNearestCopyStandsInForAPausedStore(t *testing.T) {
 		r.wantAsked("chi", second, true)
 
 		r.answer("chi/store-1")
-		r.pass(bypassFactor * leastPatience)
+		r.pass(bypassFactor * leastTimeout)
 		third := r.ask(exact)
 		r.wantAsked("ash", third, true)
 		r.wantAsked("chi", third, false)
@@ -170,7 +170,7 @@ func TestAFullLinkGetsNoHedges(t *testing.T) {
 	r.table.SetLink("ash", copies.Link{RoundTrip: 18 * ms, Limited: true})
 	f := r.ask(false)
 	r.answer("chi/store-1")
-	r.pass(2 * leastPatience)
+	r.pass(2 * leastTimeout)
 	r.wantAsked("ash", f, false)
 	r.wantAsked("sea", f, true)
 }
@@ -178,6 +178,6 @@ func TestAFullLinkGetsNoHedges(t *testing.T) {
 func TestTheLastCopyIsAskedHoweverLate(t *testing.T) {
 	r := newRig(t, "chi")
 	r.ask(true)
-	r.pass(2 * bypassFactor * leastPatience)
+	r.pass(2 * bypassFactor * leastTimeout)
 	r.wantAsked("chi", r.ask(true), true)
 }

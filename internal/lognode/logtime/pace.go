@@ -62,7 +62,7 @@ func (c *Clocks) Arrive(from cluster.Process, made engine.Time, now Moment) Arri
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.others[from]
-	return Arrival{c.tick + 1, made > now.Time+allowance && s != nil && c.tick-s.setBack >= patience}
+	return Arrival{c.tick + 1, made > now.Time+allowance && s != nil && c.tick-s.setBack >= silenceTicks}
 }
 
 // Covers reports whether Time may be stamped on a command.
@@ -136,7 +136,7 @@ func (p *Pace) Ties() map[cluster.Process]wire.AskTime {
 	}
 	ties := map[cluster.Process]wire.AskTime{Own: tie(&c.own)}
 	for process, s := range c.others {
-		if c.tick-s.heard < patience {
+		if c.tick-s.heard < silenceTicks {
 			ties[process] = tie(s)
 		}
 	}
@@ -158,17 +158,17 @@ func unread(s *source) bool { return s.steady == 0 }
 func (p *Pace) onOneScale() bool {
 	c := p.clocks
 	for _, s := range c.others {
-		if c.tick < min(s.expected, p.began+patience) {
+		if c.tick < min(s.expected, p.began+silenceTicks) {
 			return false
 		}
 	}
 	for _, s := range c.places { // one that is further behind than its silence explains is corrected by its next answer
-		if !unread(s) && !s.stopped() && c.tick < p.began+patience && c.confirmed-s.time() > engine.Time(c.tick+1-s.round)*engine.Time(2*TickEvery) {
+		if !unread(s) && !s.stopped() && c.tick < p.began+silenceTicks && c.confirmed-s.time() > engine.Time(c.tick+1-s.round)*engine.Time(2*TickEvery) {
 			return false
 		}
 	}
 	for _, s := range c.places { // a newcomer that is ahead seems to agree about the time of day, until it is set back
-		if !unread(s) && s.setBack <= s.placed && c.tick < min(s.placed+patience, p.began+3*patience) && s.time() > c.confirmed+leastStep {
+		if !unread(s) && s.setBack <= s.placed && c.tick < min(s.placed+silenceTicks, p.began+3*silenceTicks) && s.time() > c.confirmed+leastStep {
 			return false
 		}
 	}
@@ -214,7 +214,7 @@ func (p *Pace) measureVacancy(stopwatch, since engine.Time) bool {
 	if low == below && slices.ContainsFunc(c.places, unread) && slices.ContainsFunc(c.places, func(s *source) bool { return s.tied != 0 }) {
 		return false // those yet to answer may make them most
 	}
-	if low == below && c.tick < p.began+2*patience && c.disputed() {
+	if low == below && c.tick < p.began+2*silenceTicks && c.disputed() {
 		return false
 	}
 	if low > below && (base < low-closeEnough || base > high+closeEnough) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/wire"
 )
 
@@ -14,12 +14,12 @@ import (
 // Most accounts hold nothing, which their own store can tell alone.
 func (s *search) openHolds() (page *wire.PostingPage, keys, records [][]byte, err error) {
 	record, _, err := s.askIndex(0, true)
-	page = &wire.PostingPage{Numbers: []uint64{uint64(engine.AccountDigest(record))}}
+	page = &wire.PostingPage{Numbers: []uint64{uint64(schema.AccountDigest(record))}}
 	if record == nil || err != nil {
 		page.Status = wire.PageNoAccount
 		return page, nil, nil, err
 	}
-	if account, _ := engine.AccountOf(s.query.Account, record); account.Held == 0 {
+	if account, _ := schema.AccountOf(s.query.Account, record); account.Held == 0 {
 		return page, nil, nil, nil
 	}
 	var steps []*wire.PostingStep

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
 	"holdout/internal/engine/money"
+	"holdout/internal/engine/schema"
 	"holdout/internal/posting"
 	"holdout/internal/wire"
 )
@@ -35,7 +35,7 @@ func (s *search) pastAccount() (*wire.PostingPage, []byte, error) {
 	if record == nil || err != nil {
 		return &wire.PostingPage{Status: wire.PageNoAccount}, nil, err
 	}
-	account, lastPosting := engine.AccountOf(s.query.Account, record)
+	account, lastPosting := schema.AccountOf(s.query.Account, record)
 	if account.Terms.Predates && at.end == 1 {
 		return &wire.PostingPage{Status: wire.PageTrimmed}, nil, nil
 	}
@@ -43,7 +43,7 @@ func (s *search) pastAccount() (*wire.PostingPage, []byte, error) {
 	if refusal != nil || err != nil {
 		return refusal, nil, err
 	}
-	return new(wire.PostingPage), engine.AccountRecord(account.Balances, account.Terms, lastPosting), nil
+	return new(wire.PostingPage), schema.AccountRecord(account.Balances, account.Terms, lastPosting), nil
 }
 
 // balancesAt needs the account's present balances, and the number of its last posting.
@@ -198,7 +198,7 @@ func (s *search) askIndex(from uint64, backward bool) (record []byte, number uin
 	for _, found := range answer.Postings.Numbers {
 		number = found
 	}
-	if len(answer.Values) != 1 || !engine.Sound(key, answer.Values[0]) || number != 0 && number < from != backward {
+	if len(answer.Values) != 1 || !schema.Sound(key, answer.Values[0]) || number != 0 && number < from != backward {
 		return nil, 0, errors.New("a store has sent a malformed answer about an account")
 	}
 	return answer.Values[0], number, nil

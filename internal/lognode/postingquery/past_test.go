@@ -10,6 +10,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/engine/money"
+	"holdout/internal/engine/schema"
 	"holdout/internal/keyhash"
 	"holdout/internal/lab/postinggen"
 	"holdout/internal/posting"
@@ -168,7 +169,7 @@ func (b *books) Ask(steps []*wire.PostingStep) ([]*wire.Fetched, error) {
 		_, predates := b.older[string(step.Account[1:])]
 		answer.Values = [][]byte{nil}
 		if balances, exists := b.balancesAfter(b.times.Postings)[string(step.Account[1:])]; exists {
-			answer.Values[0] = engine.AccountRecord(balances, posting.Terms{Predates: predates}, last)
+			answer.Values[0] = schema.AccountRecord(balances, posting.Terms{Predates: predates}, last)
 		}
 	}
 	return []*wire.Fetched{answer}, nil
@@ -184,7 +185,7 @@ func (b *books) ask(t *testing.T, name string, moment posting.Cursor) string {
 	if status := answer.Postings.Status; status != wire.PageOK {
 		return map[wire.PageStatus]string{wire.PageNoAccount: "nil", wire.PageTrimmed: "TRIMMED", wire.PageForked: "FORKED"}[status]
 	}
-	account, _ := engine.AccountOf(key, answer.Values[0])
+	account, _ := schema.AccountOf(key, answer.Values[0])
 	return fmt.Sprint(account.Balances)
 }
 

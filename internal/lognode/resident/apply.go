@@ -7,6 +7,8 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/keyset"
+	"holdout/internal/engine/schema"
 	"holdout/internal/wire"
 )
 
@@ -63,7 +65,7 @@ func (c *Cache) Reuses() <-chan Sample { return c.reuses }
 func (c *Cache) prepareWrites(effects []engine.Effect, hashes []uint64, prints []fingerprint) {
 	var lines prefetcher
 	for i := range effects {
-		prints[i] = fingerprint{hashes[i], uint32(engine.Hash(effects[i].Key))}
+		prints[i] = fingerprint{hashes[i], uint32(keyset.Hash(effects[i].Key))}
 		c.prefetch(effects[i].Key, prints[i].hash, &lines)
 	}
 	lines.flush()
@@ -104,7 +106,7 @@ func (c *Cache) write(key []byte, f fingerprint, record []byte) {
 		return
 	}
 	if key[0] == engine.NamespaceID {
-		if forgetAt := engine.ForgetAt(record); forgetAt != 0 {
+		if forgetAt := schema.ForgetAt(record); forgetAt != 0 {
 			c.addID(f.hash, forgetAt)
 			c.filter.newest().ceiling.Raise(key)
 			record = nil

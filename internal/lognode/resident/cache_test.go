@@ -5,8 +5,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"holdout/internal/idceiling"
-	"holdout/internal/logpos"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -17,7 +15,10 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/format"
+	"holdout/internal/idceiling"
+	"holdout/internal/logpos"
 	"holdout/internal/wire"
 )
 
@@ -137,7 +138,7 @@ func (w *world) page(q wire.Preload, most int) *wire.Preloaded {
 	page := &wire.Preloaded{At: w.last.Position}
 	var wanted []string
 	for key, record := range w.state {
-		settled := key[0] == engine.NamespaceID && engine.ForgetAt(record) != 0
+		settled := key[0] == engine.NamespaceID && schema.ForgetAt(record) != 0
 		kept := record != nil && new(partition).tableOf([]byte(key)) != nil
 		if kept && settled == q.IDs && key >= string(q.Cursor) && q.Partitions.Has(cluster.PartitionOf(secret, []byte(key))) {
 			wanted = append(wanted, key)
@@ -146,7 +147,7 @@ func (w *world) page(q wire.Preload, most int) *wire.Preloaded {
 	if q.WantsCeiling && w.dice.IntN(4) > 0 {
 		page.CeilingOfAll = new(idceiling.Ceiling)
 		for key, record := range w.state {
-			if key[0] == engine.NamespaceID && engine.ForgetAt(record) != 0 {
+			if key[0] == engine.NamespaceID && schema.ForgetAt(record) != 0 {
 				page.CeilingOfAll.Raise([]byte(key))
 			}
 		}
@@ -157,7 +158,7 @@ func (w *world) page(q wire.Preload, most int) *wire.Preloaded {
 	for _, key := range wanted {
 		if q.IDs {
 			page.Ceiling.Raise([]byte(key))
-			page.IDs = append(page.IDs, wire.SettledID{Hash: secret.Hash([]byte(key)), ForgetAt: engine.ForgetAt(w.state[key])})
+			page.IDs = append(page.IDs, wire.SettledID{Hash: secret.Hash([]byte(key)), ForgetAt: schema.ForgetAt(w.state[key])})
 		} else {
 			page.Records = append(page.Records, engine.Effect{Key: []byte(key), Value: w.state[key]})
 		}
@@ -209,7 +210,7 @@ func (w *world) verify() (unknown []string) {
 		got, ok := known[key]
 		if want := w.state[key]; !ok {
 			unknown = append(unknown, key)
-		} else if !bytes.Equal(got, want) && !(got == nil && engine.Lapsed([]byte(key), want, &w.last.Times)) {
+		} else if !bytes.Equal(got, want) && !(got == nil && schema.Lapsed([]byte(key), want, &w.last.Times)) {
 			w.t.Fatalf("at %d the cache has %x under %.20q, and the store has %x", w.last.Position.Index, got, key, want)
 		}
 	}
@@ -293,7 +294,7 @@ func randomHistory(w *world) {
 	}
 	if unknown := w.verify(); w.cache.budget == ample {
 		needsNoStore := func(key string) bool {
-			return key[0] == engine.NamespaceAccount || key[0] == engine.NamespaceID && engine.ForgetAt(w.state[key]) == 0
+			return key[0] == engine.NamespaceAccount || key[0] == engine.NamespaceID && schema.ForgetAt(w.state[key]) == 0
 		}
 		if i := slices.IndexFunc(unknown, needsNoStore); i >= 0 {
 			w.t.Fatalf("a cache with room for everything lacks %.20q", unknown[i])

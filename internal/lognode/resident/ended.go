@@ -1,6 +1,9 @@
 package resident
 
-import "holdout/internal/engine"
+import (
+	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
+)
 
 // A hold that has ended may have a second record, of what it has paid or been refunded since. Few holds have one, but LOOKUP
 // and a late POST must know that, and only the first record names it. So they would wait for two stores in turn.
@@ -19,7 +22,7 @@ type endedHolds struct {
 
 // note is for each key that an entry writes.
 func (e *endedHolds) note(key []byte, hash uint64) {
-	if number, ok := engine.EndedHoldOf(key); ok {
+	if number, ok := schema.EndedHoldOf(key); ok {
 		if e.highest == nil {
 			e.highest = new([endedBuckets]uint64)
 		}
@@ -35,6 +38,6 @@ func (e *endedHolds) follow(times *engine.Times) {
 }
 
 func (e *endedHolds) provesAbsent(key []byte, hash uint64) bool {
-	number, ok := engine.EndedHoldOf(key)
+	number, ok := schema.EndedHoldOf(key)
 	return ok && e.from != 0 && number >= e.from && (e.highest == nil || number > e.highest[hash%endedBuckets])
 }

@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/wire"
 )
 
@@ -202,7 +203,7 @@ func (s *Scan) prepareRecords(records []engine.Effect, prints []fingerprint) err
 	s.cache.prepareWrites(records, hashes[:], prints)
 	for i, r := range records {
 		belongs := cluster.PartitionOfHash(prints[i].hash) == s.lowest && s.cache.partitions[s.lowest].tableOf(r.Key) != nil
-		if !belongs || r.Value == nil || !engine.Sound(r.Key, r.Value) || r.Key[0] == engine.NamespaceID && engine.ForgetAt(r.Value) != 0 {
+		if !belongs || r.Value == nil || !schema.Sound(r.Key, r.Value) || r.Key[0] == engine.NamespaceID && schema.ForgetAt(r.Value) != 0 {
 			return fmt.Errorf("the store has sent a malformed record under %.64q", r.Key)
 		}
 	}

@@ -3,12 +3,13 @@ package resident
 import (
 	"bytes"
 	"fmt"
-	"holdout/internal/logpos"
 	"slices"
 	"sync/atomic"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
+	"holdout/internal/logpos"
 )
 
 // usualRecordBytes is the room that is made for each key's record at first.
@@ -111,7 +112,7 @@ type Sample struct {
 
 // Compare is an error unless the store's record for key number i means the same as the cache's answer.
 func (s Sample) Compare(i int, stored []byte) error {
-	if s.Keys[i][0] == engine.NamespaceID && engine.IsForgotten(stored, s.horizon) {
+	if s.Keys[i][0] == engine.NamespaceID && schema.IsForgotten(stored, s.horizon) {
 		stored = nil
 	}
 	if s.records == nil {

@@ -11,7 +11,7 @@ import (
 // hashes have independent secrets. Among a billion keys, the chance that any two agree in both is 10^-11.
 type fingerprint struct {
 	hash  uint64 // by the cluster's secret; its top byte is the partition
-	check uint32 // from engine.Hash
+	check uint32 // from keyset.Hash
 }
 
 // slot is a fingerprint, a state byte, and as much of a record as the table's width has room for.

@@ -46,7 +46,7 @@ type comparison struct {
 // compare waits for as long as a store that has not answered stays in service.
 func (s *Scrubber) compare(ctx context.Context, partitions cluster.PartitionSet, rest int, skipsSealed bool) *comparison {
 	c := &comparison{
-		id: wire.DigestID(rand.Uint32()), partitions: partitions, copies: s.world.Copies(), at: s.world.Released(),
+		id: rand.Uint64(), partitions: partitions, copies: s.world.Copies(), at: s.world.Released(),
 		sums: map[cluster.Partition]map[cluster.Process]wire.Sums{}, copied: map[replica]logpos.Index{}, failures: map[cluster.Process]string{},
 	}
 	waiting := map[cluster.Process]*wire.Digest{}

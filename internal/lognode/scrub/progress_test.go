@@ -124,3 +124,37 @@ func TestAPassWithTwoHoursOfWorkEndsWithinADay(t *testing.T) {
 		}
 	})
 }
+
+// deposingStores end the leader's term while it records a ruling.
+type deposingStores struct {
+	*fakeStores
+	depose  context.CancelFunc
+	failure error
+}
+
+func (d deposingStores) Record(ctx context.Context, revisions []cluster.Revision) error {
+	if d.depose(); d.failure != nil {
+		return d.failure
+	}
+	return d.fakeStores.Record(ctx, revisions)
+}
+
+// If the ruling was recorded, the wrong copy is discarded, and the next leader would find no difference to count.
+// If it was not, the next leader must look again.
+func TestAPassCountsADifferenceOnceThoughItsLeaderGoesAsItRules(t *testing.T) {
+	for _, failure := range []error{nil, context.Canceled} {
+		f := newStores("ash=a chi=a dal=b", 0)
+		term, depose := context.WithCancel(t.Context())
+		f.scrubber = New(deposingStores{f, depose, failure}, 0, slog.New(slog.DiscardHandler))
+		f.scrubber.pass(term)
+		if f.scrubber.Status().Last.Number == 0 { // unless the difference was in the last step
+			told := f.scrubber.Progress()
+			f.scrubber = New(f, 0, slog.New(slog.DiscardHandler))
+			f.scrubber.Adopt(told)
+			f.scrubber.pass(t.Context())
+		}
+		if last := f.scrubber.Status().Last; last.Number != 1 || last.Differing != 1 || len(f.told) != 1 {
+			t.Errorf("after a record that gave %v, the pass is %+v, and it has discarded %v", failure, last, f.told)
+		}
+	}
+}

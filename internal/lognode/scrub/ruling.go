@@ -9,8 +9,8 @@ import (
 	"holdout/internal/cluster"
 )
 
-// recordPatience bounds the wait for a log that takes no writes. The next look records the same again.
-const recordPatience = 5 * time.Second
+// recordTimeout bounds the wait for a log that takes no writes. The next look records the same again.
+const recordTimeout = 5 * time.Second
 
 // ruling is what the layout should say of a partition after a verdict.
 func (v verdict) ruling(old cluster.Ruling) cluster.Ruling {
@@ -95,7 +95,7 @@ func (s *Scrubber) record(ctx context.Context, revisions []cluster.Revision) boo
 	if len(revisions) == 0 {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, recordPatience)
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
 	err := s.world.Record(ctx, revisions)
 	if err != nil {

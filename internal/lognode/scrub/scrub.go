@@ -214,7 +214,7 @@ func (s *Scrubber) pass(ctx context.Context) (anew bool) {
 			pace.rest = min(pace.rest, hurriedRest)
 		}
 		step, began := nextStep(left, s.world.Copies(), pace.perStore, pace.inAll), time.Now()
-		if found := s.examine(ctx, step, pace.rest); ctx.Err() == nil {
+		if found := s.examine(ctx, step, pace.rest); found != nil {
 			s.count(found)
 			if len(found.failures) == 0 && len(found.sums) > 0 && time.Since(began) < quickStep {
 				pace.perStore = min(4*pace.perStore, pace.inAll)
@@ -227,11 +227,12 @@ func (s *Scrubber) pass(ctx context.Context) (anew bool) {
 
 // examine compares partitions, looks again at those that differ, and acts on that.
 // The second look reads everything, so no copy is condemned for a sum that its store has only saved.
+// It returns nil if ctx ended before it could act. What it has acted on must be counted, since no later look would find that again.
 func (s *Scrubber) examine(ctx context.Context, partitions cluster.PartitionSet, rest int) *comparison {
 	first := s.compare(ctx, partitions, rest, true)
 	second := s.compare(ctx, first.differing(), min(rest, hurriedRest), false)
 	if ctx.Err() != nil {
-		return first
+		return nil
 	}
 	lost, verdicts, rulings := map[cluster.Process][]wire.Loss{}, map[cluster.Partition]verdict{}, s.world.Rulings()
 	var revisions []cluster.Revision
@@ -249,7 +250,8 @@ func (s *Scrubber) examine(ctx context.Context, partitions cluster.PartitionSet,
 		verdicts[p] = verdict
 		s.lineage.learn(p, verdict)
 	}
-	if !s.record(ctx, revisions) {
+	recorded := s.record(ctx, revisions)
+	if !recorded {
 		clear(lost) // an operator may have decided otherwise meanwhile
 	}
 	for p := range partitions.All() {
@@ -257,6 +259,9 @@ func (s *Scrubber) examine(ctx context.Context, partitions cluster.PartitionSet,
 	}
 	for store, losses := range lost {
 		s.world.Send(store, &wire.Outvoted{ID: second.id, Losses: losses}) // if it is lost, the next look finds the same
+	}
+	if !recorded && ctx.Err() != nil {
+		return nil
 	}
 	return first
 }

@@ -84,7 +84,7 @@ func (f *fakeStores) digest(store cluster.Process, m *wire.Digest) *wire.Digeste
 			return &wire.Digested{ID: m.ID, Failure: "it is behind"}
 		}
 		answer.Sums = append(answer.Sums, wire.Sums{wire.Accounts: {Count: 1, Hash: uint64(letter)}})
-		if f.copied != nil && m.AsksForCopied() { // as in format 5
+		if f.copied != nil {
 			answer.Copied = append(answer.Copied, f.copied[store])
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/reach"
 	"holdout/internal/keyhash"
 )
 
@@ -40,10 +41,10 @@ func (s *Sequencer) refuseDisputed(j *job) {
 		return
 	}
 	disputed := s.now.Routes.KeysIn(j.refused)
-	engine.RefuseDisputed(j.batch.Commands, disputed, s.executor)
+	reach.RefuseDisputed(j.batch.Commands, disputed, s.executor)
 
 	nominated := len(j.nominees)
-	j.nominees = slices.DeleteFunc(j.nominees, func(key []byte) bool { return engine.Touches(engine.Sweep([][]byte{key}), disputed, s.executor) })
+	j.nominees = slices.DeleteFunc(j.nominees, func(key []byte) bool { return reach.Touches(engine.Sweep([][]byte{key}), disputed, s.executor) })
 	if len(j.nominees) < nominated {
 		j.queue.sweep.proof.through = 0 // a hold that is due may be left open
 	}

@@ -9,6 +9,8 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
+	"holdout/internal/engine/reach"
 	"holdout/internal/wire"
 )
 
@@ -19,7 +21,7 @@ func TestNoCommandOrExpiryUsesADisputedPartition(t *testing.T) {
 			s.cluster.SetRuling(cluster.PartitionOf(s.cluster.HashSecret, []byte(key)), r)
 			s.table.Follow(s.cluster)
 		}
-		refused := func(reply engine.Reply) bool { return fmt.Sprint(reply) == fmt.Sprint(engine.ReplyDisputed) }
+		refused := func(reply engine.Reply) bool { return fmt.Sprint(reply) == fmt.Sprint(reach.ReplyDisputed) }
 		s.do("OPEN alice 100", "OPEN bob 5", "OPEN carol 0", "HOLD h alice bob 100 EX 1")
 		rule(cluster.Ruling{Disputed: true})
 		for _, line := range []string{"HOLD h alice bob 100 EX 1", "CAPTURE h", "RELEASE h"} {
@@ -30,7 +32,7 @@ func TestNoCommandOrExpiryUsesADisputedPartition(t *testing.T) {
 		s.want(s.do("CAPTURE h", "TRANSFER other bob carol 1"), 4)
 
 		s.pass(5 * time.Second)
-		if !engine.Urgent(s.stateAt(s.last())["ih"]) {
+		if !logentry.Urgent(s.stateAt(s.last())["ih"]) {
 			t.Errorf("with %s disputed, the hold has expired", key)
 		}
 		if reply := s.do("TRANSFER t alice bob 1"); !strings.HasPrefix(string(reply.Text), "UNAVAILABLE") {

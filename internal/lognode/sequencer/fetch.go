@@ -2,26 +2,28 @@ package sequencer
 
 import (
 	"bytes"
-	"holdout/internal/logpos"
 	"maps"
 	"slices"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/keyhash"
 	"holdout/internal/lognode/copies"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 const (
-	// rerouteAfter is how long a store that has lost its route may still take to answer.
+	// rerouteAfter is how long a store that has lost its route may still take to answer. It covers
+	// a round trip across a continent, so a change of routes alone does not make every fetch go out twice.
 	rerouteAfter = 100 * time.Millisecond
-	// A Fetch is repeated after firstPatience, and then ever more rarely: the
+	// A Fetch is repeated after firstTimeout, and then ever more rarely: the
 	// store may be slow rather than deaf, and repeats would slow it further.
-	firstPatience = 300 * time.Millisecond
-	lastPatience  = 2 * time.Second
+	firstTimeout = 300 * time.Millisecond
+	lastTimeout  = 2 * time.Second
 
 	// keysPerFetch is about the most that jobs put into one fetch, which one worker answers.
 	keysPerFetch = 512
@@ -48,14 +50,14 @@ func (w want) partition(secret keyhash.Secret) cluster.Partition {
 
 // fetch is a question that has not been answered in full. A second copy may answer any part of it.
 type fetch struct {
-	store    cluster.Process
-	routes   *copies.Routes // when it was first sent
-	request  *wire.Fetch
-	wants    []want // one for each of its keys
-	awaited  int    // of those
-	sentAt   voting.Time
-	patience time.Duration
-	failed   bool
+	store   cluster.Process
+	routes  *copies.Routes // when it was first sent
+	request *wire.Fetch
+	wants   []want // one for each of its keys
+	awaited int    // of those
+	sentAt  voting.Time
+	timeout time.Duration
+	failed  bool
 }
 
 // arrival is a store's answer.
@@ -123,7 +125,7 @@ func (s *Sequencer) sendFetches(wants []want) {
 	}
 	for _, share := range s.now.Routes.SplitBy(keys, func(slot int) cluster.Partition { return wants[slot].partition(s.secret) }) {
 		request := &wire.Fetch{ID: s.nextFetch, At: at, Keys: share.Keys, Abridge: true, Heavy: wants[0].job.queue.heavy}
-		f := &fetch{store: share.Store, routes: s.now.Routes, request: request, wants: make([]want, len(share.Keys)), awaited: len(share.Keys), sentAt: s.now.Now, patience: firstPatience}
+		f := &fetch{store: share.Store, routes: s.now.Routes, request: request, wants: make([]want, len(share.Keys)), awaited: len(share.Keys), sentAt: s.now.Now, timeout: firstTimeout}
 		for i, slot := range share.Slots {
 			w := wants[slot]
 			if f.wants[i] = w; w.job.fetched.Limit(w.number) > 0 {
@@ -131,7 +133,7 @@ func (s *Sequencer) sendFetches(wants []want) {
 			}
 		}
 		if request.Heavy {
-			f.patience = lastPatience
+			f.timeout = lastTimeout
 		}
 		s.fetches[request.ID] = f
 		s.nextFetch++
@@ -188,11 +190,11 @@ func sound(keys [][]byte, m *wire.Fetched) bool {
 		return false
 	}
 	for i, value := range m.Values[:n] {
-		if slot := slotOf(m, i); slot >= len(keys) || !engine.Sound(keys[slot], value) {
+		if slot := slotOf(m, i); slot >= len(keys) || !schema.Sound(keys[slot], value) {
 			return false
 		}
 	}
-	return engine.AllSound(m.Keys, m.Values[n:])
+	return schema.AllSound(m.Keys, m.Values[n:])
 }
 
 // take gives the jobs those records of an answer that they still wait for. The accounts of a
@@ -212,7 +214,7 @@ func (s *Sequencer) take(f *fetch, m *wire.Fetched, doubts doubts) {
 			s.keep(j, number, value)
 			j.owed--
 		}
-		for _, account := range engine.AccountsOfHold(f.request.Keys[slot], value) {
+		for _, account := range schema.AccountsOfHold(f.request.Keys[slot], value) {
 			came := len(extraKeys) > 0 && bytes.Equal(extraKeys[0], account)
 			if j != nil && !j.queue.heavy {
 				s.follow(j, account, extras, came && doubts.admit(j, account))
@@ -277,8 +279,8 @@ func (s *Sequencer) chaseFetches() {
 		case rerouted && waited >= rerouteAfter:
 			s.cancel(f)
 			s.closeFetch(f)
-		case waited >= f.patience && !s.stillComing(f):
-			f.sentAt, f.patience = s.now.Now, min(2*f.patience, lastPatience)
+		case waited >= f.timeout && !s.stillComing(f):
+			f.sentAt, f.timeout = s.now.Now, min(2*f.timeout, lastTimeout)
 			s.world.Send(f.store, f.request)
 		}
 	}
@@ -299,5 +301,5 @@ func (s *Sequencer) Close() {
 // stillComing reports whether the store is working through earlier fetches.
 func (s *Sequencer) stillComing(f *fetch) bool {
 	last, ok := s.lastAnswers[f.store]
-	return ok && last.id < f.request.ID && s.now.Now-last.at < f.patience
+	return ok && last.id < f.request.ID && s.now.Now-last.at < f.timeout
 }

@@ -43,7 +43,7 @@ func TestLightWorkWaitsForNothingOfHeavyWork(t *testing.T) {
 	b := light.send(light.batch("INCR m"))
 	r.withoutHeavy()
 	r.want(r.replyTo(b), 1)
-	r.pass(lastPatience + TickEvery)
+	r.pass(lastTimeout + TickEvery)
 	r.want(r.replyTo(last), 5)
 }
 

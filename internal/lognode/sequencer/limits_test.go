@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/wire"
 )
 
@@ -74,7 +75,7 @@ func TestEntriesAreBounded(t *testing.T) {
 	s.unleased = false
 	s.settle()
 	for _, e := range s.log {
-		if size := len(engine.AppendEffects(nil, e.Effects)); size > limit+1200 {
+		if size := len(logentry.AppendEffects(nil, e.Effects)); size > limit+1200 {
 			t.Fatalf("entry %d has %d bytes", e.Position.Index, size)
 		}
 	}
@@ -117,7 +118,7 @@ func TestSlowStoreIsNotFlooded(t *testing.T) {
 		}
 	}
 	asked := map[uint64]bool{}
-	for len(s.questions) > 0 { // the queue is longer than the patience
+	for len(s.questions) > 0 { // the queue is longer than the timeout
 		if len(s.seq.fetches) > 10 {
 			t.Fatalf("%d fetches are under way", len(s.seq.fetches))
 		}

@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/reach"
 	"holdout/internal/wire"
 )
 
@@ -88,7 +89,7 @@ func TestNothingRunsOnWhatWasLookedUpDuringADispute(t *testing.T) {
 	listed.LookUp(s.rig, s.seq.term, cluster.AllPartitions())
 	s.seq.Receive(gateway, listed, 0)
 	s.step()
-	if s.settle(); !slices.Equal(s.replyTo(b).Text, engine.ReplyDisputed.Text) {
+	if s.settle(); !slices.Equal(s.replyTo(b).Text, reach.ReplyDisputed.Text) {
 		t.Fatalf("the reply is %+v", s.replyTo(b))
 	}
 }
@@ -97,7 +98,7 @@ func TestWritesWaitForSlowTablesButNotForStoppedOnes(t *testing.T) {
 	for name, relieve := range map[string]func(*stream){
 		"the tables catch up": func(s *stream) { s.residentAt = s.released },
 		"they are emptied":    func(s *stream) { s.resident, s.residentAt = nil, 0 },
-		"they have stopped":   func(s *stream) { s.now += residentPatience },
+		"they have stopped":   func(s *stream) { s.now += residentTimeout },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := warmStream(t)

@@ -20,6 +20,8 @@ const sweepAllowance = 500 * time.Millisecond
 type watermark struct {
 	byPartition [cluster.Partitions]engine.Time
 	lowest      engine.Time
+	// importedThrough is the last stamp of an import. Its holds can have any deadline, so no store that lacks one proves anything.
+	importedThrough engine.Time
 }
 
 // proof is what a sweep of holds will have shown, once its last question is answered and its nominees have run.
@@ -72,6 +74,9 @@ func (s *Sequencer) storesKnowHoldsThrough() engine.Time {
 		madeAfter = oldest.stampedAfter
 	} else if !s.open.empty() {
 		madeAfter = s.lastEntryTime
+	}
+	if s.executor.Importing() || madeAfter < s.swept.importedThrough {
+		return 0
 	}
 	return madeAfter + engine.Time(engine.ShortestHold-s.now.HoldLag)
 }

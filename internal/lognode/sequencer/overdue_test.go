@@ -57,10 +57,10 @@ func (s *stream) try(line string, meddle meddler) engine.Reply {
 }
 
 // insist sends a command again at each tick while it is deferred, and gives up after a time.
-func (s *stream) insist(line string, patience time.Duration, meddle meddler) engine.Reply {
+func (s *stream) insist(line string, timeout time.Duration, meddle meddler) engine.Reply {
 	s.t.Helper()
 	reply := s.try(line, meddle)
-	for end := s.now + patience; reply.Kind == engine.KindDeferred && s.now < end; reply = s.try(line, meddle) {
+	for end := s.now + timeout; reply.Kind == engine.KindDeferred && s.now < end; reply = s.try(line, meddle) {
 		s.tick()
 		s.settleThrough(meddle)
 	}
@@ -96,7 +96,7 @@ func TestAnUnchainedPaymentAfterAnOutageCanBeSentAgain(t *testing.T) {
 	if reply := s.replyTo(b); !bytes.HasPrefix(reply.Text, []byte("UNAVAILABLE")) {
 		t.Fatalf("the reply is %d %q, though a hold is overdue", reply.Int, reply.Text)
 	}
-	s.pass(nominatePatience + TickEvery)
+	s.pass(nominateTimeout + TickEvery)
 	b = s.send(s.batch(payment))
 	s.settle()
 	s.want(s.replyTo(b), 0)
@@ -108,7 +108,7 @@ func TestASweepThatIsStuckStopsOnlyWhatDependsOnHeldMoney(t *testing.T) {
 	s.wantNoFunds(s.try("TRANSFER poor carol bob 100", lost))
 	s.wantNoFunds(s.try("TRANSFER hopeless alice bob 101", lost))
 	s.wantDeferred(s.insist(payment, 5*time.Second, lost))
-	s.want(s.insist(payment, nominatePatience, intact), 0)
+	s.want(s.insist(payment, nominateTimeout, intact), 0)
 }
 
 func TestAClockThatRacesDoesNotEndTheWaitForOverdueHolds(t *testing.T) {
@@ -119,7 +119,7 @@ func TestAClockThatRacesDoesNotEndTheWaitForOverdueHolds(t *testing.T) {
 		s.now, s.wallOffset = s.now+gained, s.wallOffset-engine.Time(gained)
 		s.tick()
 	}
-	s.want(s.insist(payment, nominatePatience, intact), 0)
+	s.want(s.insist(payment, nominateTimeout, intact), 0)
 }
 
 func TestOnlyAWholeAnswerToTheLastQuestionProvesThatNoHoldIsOverdue(t *testing.T) {
@@ -136,7 +136,7 @@ func TestOnlyAWholeAnswerToTheLastQuestionProvesThatNoHoldIsOverdue(t *testing.T
 				spoil(m)
 				return intact(a)
 			}))
-			s.want(s.insist(payment, nominatePatience, intact), 0)
+			s.want(s.insist(payment, nominateTimeout, intact), 0)
 		})
 	}
 }

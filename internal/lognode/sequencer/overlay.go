@@ -130,8 +130,8 @@ func (s *Sequencer) storesLag() bool {
 }
 
 const (
-	// residentPatience is how long the resident tables may go without taking an entry, before writes cease to wait for them.
-	residentPatience = 100 * time.Millisecond
+	// residentTimeout is how long the resident tables may go without taking an entry, before writes cease to wait for them.
+	residentTimeout = 100 * time.Millisecond
 	// residentPoll is how often the sequencer looks at the tables while it waits for them.
 	residentPoll = 2 * time.Millisecond
 )
@@ -153,7 +153,7 @@ func (s *Sequencer) awaitsResident() bool {
 	if applied := s.resident.Applied(); applied != seen.applied {
 		*seen = residentProgress{applied, s.now.Now}
 	}
-	useful := seen.applied != 0 && seen.applied >= s.overlay.floor && s.now.Now-seen.since < residentPatience
+	useful := seen.applied != 0 && seen.applied >= s.overlay.floor && s.now.Now-seen.since < residentTimeout
 	if !useful || s.overlay.bytesAfter(seen.applied)-s.overlay.bytesAfter(s.now.Released) <= s.limits.ResidentLagBytes {
 		return false
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/reach"
 	"holdout/internal/voting"
 )
 
@@ -21,7 +22,7 @@ import (
 // oldest is subject to none of the limits here, so a queue always drains. A parked job stays
 // charged to QueuedBytes and FetchedBytes until it is done, so parking adds no unbounded memory.
 
-// longestGathering is the most that an entry should gather for.
+// longestGathering is the most that an entry should gather for. It equals sched.LongestGap, the longest that a leader waits before its next entry.
 const longestGathering = 2 * time.Millisecond
 
 // WakeAt is when the caller should Step again even if there is no input, or zero.
@@ -62,7 +63,7 @@ func (s *Sequencer) hasMemoryFor(j *job) bool {
 func (s *Sequencer) split(q *queue) bool {
 	j := q.jobs[0]
 	alone := len(q.jobs) == 1 && len(j.batch.Commands) < 2 // nobody else waits, so no timer is needed
-	if q.sweep != nil || q.swap != nil || alone || !s.hasMemoryFor(j) || s.parkedKeys >= s.limits.ParkedKeys ||
+	if q.sweep != nil || q.errand != nil || alone || !s.hasMemoryFor(j) || s.parkedKeys >= s.limits.ParkedKeys ||
 		!s.executor.MayPark(j.batch) || !s.partIsDue(j) || !slices.ContainsFunc(q.jobs, (*job).hasReadyCommand) || !s.runReady(j) {
 		return false
 	}
@@ -153,7 +154,7 @@ func (s *Sequencer) runReady(j *job) bool {
 			}
 		}
 		if j.refused.Len() > 0 {
-			engine.RefuseDisputed(j.batch.Commands[index:index+1], s.now.Routes.KeysIn(j.refused), s.executor)
+			reach.RefuseDisputed(j.batch.Commands[index:index+1], s.now.Routes.KeysIn(j.refused), s.executor)
 		}
 		return true
 	})

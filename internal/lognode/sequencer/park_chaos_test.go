@@ -143,7 +143,7 @@ func (c *parkingChaos) run() {
 		c.hear(6)
 	}
 	c.refusing = false
-	c.pass(2*lastPatience + TickEvery)
+	c.pass(2*lastTimeout + TickEvery)
 	for _, g := range c.gateways {
 		c.resend(g, 0)
 	}

@@ -102,8 +102,8 @@ func (s *Sequencer) missing(j *job, view engine.View) []uint32 {
 }
 
 func (j *job) needs(view engine.View) [][]byte {
-	if j.queue.swap != nil {
-		return missingForSwap(view)
+	if j.queue.errand != nil {
+		return unfetched(j.queue.errand.keys(), view)
 	}
 	if j.queue.sweep != nil {
 		return engine.Missing([]engine.Command{engine.Sweep(j.nominees)}, view)
@@ -128,7 +128,7 @@ func (s *Sequencer) firstRound(j *job, listed *Listed, view engine.View) []uint3
 	} else {
 		numbers = s.supply(j, listed.lacking)
 	}
-	if j.queue.sweep != nil || j.queue.swap != nil || !engine.MayRun(j.batch, view) {
+	if j.queue.sweep != nil || j.queue.errand != nil || !engine.MayRun(j.batch, view) {
 		return nil
 	}
 	lackingAccounts := 0

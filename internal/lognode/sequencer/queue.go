@@ -2,24 +2,25 @@ package sequencer
 
 import (
 	"cmp"
-	"holdout/internal/logpos"
 	"slices"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
 )
 
 // requestOverhead is charged for each request, so that empty ones count too.
 const requestOverhead = 1 << 10
 
-// queue holds one gateway's jobs of one stream by number, or else one sweep or swap. Only the
+// queue holds one gateway's jobs of one stream by number, or else one sweep or errand. Only the
 // first may begin, while all of them fetch. One that has begun and has commands left is parked: see park.go.
 type queue struct {
 	stream engine.StreamID
 	from   cluster.Process
 	sweep  *sweep // instead of a stream
-	swap   *Swap  // likewise
+	errand errand // likewise
 	heavy  bool   // see heavyWork
 	jobs   []*job
 
@@ -27,7 +28,7 @@ type queue struct {
 	parking engine.Parking
 }
 
-// job is a batch, a sweep or a swap on its way to the executor.
+// job is a batch, a sweep or an errand on its way to the executor.
 type job struct {
 	queue    *queue
 	from     cluster.Process
@@ -84,7 +85,7 @@ func (s *Sequencer) enqueueBatch(from cluster.Process, b *Listed, size int) {
 	q := s.queueOf(from, b.Stream, b.Heavy)
 	_, parked := findJob(q.parked, b.Number)
 	if at, waiting := findJob(q.jobs, b.Number); !waiting && !parked {
-		b.Sender = engine.OwnerOf(string(from))
+		b.Sender = schema.OwnerOf(string(from))
 		if b.indirect.Sender = b.Sender; b.asOf != 0 && b.asOf >= s.overlay.floor {
 			s.pin = min(s.pin, b.asOf)
 		}
@@ -103,7 +104,7 @@ func (s *Sequencer) accountOf(heavy bool) (queues *[]*queue, bytes *int) {
 func (s *Sequencer) queueOf(from cluster.Process, stream engine.StreamID, heavy bool) *queue {
 	queues, _ := s.accountOf(heavy)
 	for _, q := range *queues {
-		if q.sweep == nil && q.swap == nil && q.stream == stream && q.from == from {
+		if q.sweep == nil && q.errand == nil && q.stream == stream && q.from == from {
 			return q
 		}
 	}

@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"errors"
-	"holdout/internal/logpos"
 	"maps"
 	"slices"
 	"strings"
@@ -11,8 +10,11 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
+	"holdout/internal/engine/schema"
 	"holdout/internal/format"
 	"holdout/internal/lognode/copies"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -105,7 +107,7 @@ func (r *rig) Propose(data []byte) (logpos.Index, error) {
 	if r.refusing {
 		return 0, errors.New("refused")
 	}
-	e, err := engine.DecodeEntry(data)
+	e, err := logentry.DecodeEntry(data)
 	if err != nil {
 		r.t.Fatal(err)
 	}
@@ -189,11 +191,11 @@ func (r *rig) answerTo(q answer, at logpos.Index) answer {
 	f := q.message.(*wire.Fetch)
 	fetched, bytes := &wire.Fetched{ID: f.ID, At: at}, 0
 	for i, key := range f.Keys {
-		value, _ := engine.Abridge(key, state[string(key)].Value, f.Limit(i))
+		value, _ := schema.Abridge(key, state[string(key)].Value, f.Limit(i))
 		fetched.Values, bytes = append(fetched.Values, value), bytes+len(value)
 	}
 	for _, key := range f.Keys {
-		for _, account := range engine.AccountsOfHold(key, state[string(key)].Value) {
+		for _, account := range schema.AccountsOfHold(key, state[string(key)].Value) {
 			if r.storesHaveAll {
 				fetched.Keys, fetched.Values = append(fetched.Keys, account), append(fetched.Values, state[string(account)].Value)
 			}
@@ -211,7 +213,7 @@ func nomineesIn(state map[string]engine.Effect, n *wire.Nominate) *wire.Nominees
 	for _, key := range slices.Sorted(maps.Keys(state)) {
 		switch e := state[key]; {
 		case e.Due == 0 || e.Due > n.Until || !n.Partitions.Has(cluster.PartitionOf(cluster.KnownSecret, e.Key)):
-		case engine.Urgent(e) == n.Holds:
+		case logentry.Urgent(e) == n.Holds:
 			nominees.Keys = append(nominees.Keys, e.Key)
 		case e.Key[0] == engine.NamespaceID:
 			through = min(through, e.Due-1)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 )
 
 func TestHoldsAreReleasedWhileTheLinksAreFull(t *testing.T) {
@@ -13,7 +14,7 @@ func TestHoldsAreReleasedWhileTheLinksAreFull(t *testing.T) {
 	s.congested = true
 	b := s.send(s.batch("SET k v"))
 	s.pass(1500 * time.Millisecond)
-	if hold := s.stateAt(s.last())[string(engine.NamespaceID)+"h"]; engine.Urgent(hold) {
+	if hold := s.stateAt(s.last())[string(engine.NamespaceID)+"h"]; logentry.Urgent(hold) {
 		t.Error("the hold is still open, half a second after its deadline")
 	}
 	s.wantUnanswered(b, "though the links are full")

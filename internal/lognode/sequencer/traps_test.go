@@ -321,7 +321,7 @@ func runChaos(t *testing.T, random *rand.Rand) {
 		}
 	}
 	r.refusing = false
-	r.pass(2 * lastPatience)
+	r.pass(2 * lastTimeout)
 	resend()
 	r.settle()
 	checkCounts(r, batches, keys)

@@ -20,8 +20,8 @@ const (
 	// failureTrailer tells why an answer that had begun stops short.
 	failureTrailer = "Holdout-Failure"
 	// Each end gives up once the other has moved no bytes for so long.
-	writePatience = 30 * time.Second
-	readPatience  = time.Minute
+	writeTimeout = 30 * time.Second
+	readTimeout  = time.Minute
 )
 
 // Handle makes send answer the operation. Closing its writer, from any goroutine, fails a write that is stuck.
@@ -49,7 +49,7 @@ type sender struct {
 
 func (s *sender) Write(b []byte) (int, error) {
 	s.begun = true
-	if err := s.setDeadline(writePatience); err != nil {
+	if err := s.setDeadline(writeTimeout); err != nil {
 		return 0, err
 	}
 	n, err := s.to.Write(b)
@@ -74,7 +74,7 @@ func (s *sender) setDeadline(within time.Duration) error {
 
 // finish leaves time for the trailer, and keeps a late Close away from a response that has ended.
 func (s *sender) finish() {
-	_ = s.setDeadline(writePatience) // fails if it is closed already
+	_ = s.setDeadline(writeTimeout) // fails if it is closed already
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
@@ -83,7 +83,7 @@ func (s *sender) finish() {
 // Open has one process begin to send. The reader fails with ErrRefused if the process gives up.
 func (op Download[Request]) Open(ctx context.Context, c *Client, p cluster.Process, request Request) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	stalled := time.AfterFunc(readPatience, func() { cancel(fmt.Errorf("%s has sent nothing for %v", p, readPatience)) })
+	stalled := time.AfterFunc(readTimeout, func() { cancel(fmt.Errorf("%s has sent nothing for %v", p, readTimeout)) })
 	response, err := c.post(ctx, p, string(op), request)
 	if stalled.Stop(); err != nil {
 		cancel(nil)
@@ -100,7 +100,7 @@ type receiver struct {
 }
 
 func (r *receiver) Read(b []byte) (int, error) {
-	r.stalled.Reset(readPatience)
+	r.stalled.Reset(readTimeout)
 	defer r.stalled.Stop()
 	n, err := r.response.Body.Read(b)
 	if errors.Is(err, io.EOF) {

@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"holdout/internal/cluster"
+	"holdout/internal/trail/action"
 )
 
 const (
@@ -92,6 +93,9 @@ func (c *Client) post(ctx context.Context, p cluster.Process, name string, reque
 	text, err := json.Marshal(request)
 	if err != nil {
 		return nil, err
+	}
+	if !IsQuestion(name) {
+		action.Of(ctx).Acts(string(p), c.teller(p))
 	}
 	return c.exchange(ctx, p, http.MethodPost, pathOf(name), bytes.NewReader(text))
 }

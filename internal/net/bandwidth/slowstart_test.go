@@ -45,7 +45,7 @@ func TestAWindowThatOpensVerySlowlyIsNotTakenForAThinLink(t *testing.T) {
 						openFor += roundTrip
 					}
 					b.run(roundTrip)
-					if limit.Note(b.out, now); b.out != 0 && b.out < thinBelow && limit.Steady(roundTrip, now) {
+					if limit.Note(b.out, now); b.out != 0 && b.out < thinBelow && limit.Steady(false, roundTrip, now) {
 						toldFor += roundTrip
 					}
 				}

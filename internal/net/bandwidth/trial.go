@@ -20,7 +20,7 @@ const (
 	// A link is sound if padding crosses it at headroom times the need, or if it is used for inUse of that.
 	// A short trial can err by a quarter, so this is well above any margin that is asked of a link.
 	headroom, inUse = 1.6, 0.8
-	// A link under voting.Trickle is not waited for, so a burst costs its voter's seat. Such a
+	// A link under voting.Trickle is not waited for, so a burst costs its site the vote. Such a
 	// link is sound only with burstRoom times the need, and being in use does not show that it has that.
 	burstRoom = 4
 	// promptly is the longest from some padding's start to its report, if it is to prove anything by overtaking

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// Patience bounds a lookup. The system's resolver gives each silent server 5 s, for each search domain.
-	Patience = 30 * time.Second
+	// Timeout bounds a lookup. The system's resolver gives each silent server 5 s, for each search domain.
+	Timeout = 30 * time.Second
 	// late is how long a lookup may hold up a dial that has an earlier result. It leaves most of the transport's shortest attempt.
 	late = 100 * time.Millisecond
 )
@@ -81,7 +81,7 @@ func (r *Resolver) start(host string) name {
 }
 
 func (r *Resolver) lookUp(host string, n *name) {
-	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
 	addresses, err := r.Lookup(ctx, "ip", host)
 	r.mu.Lock()

@@ -54,7 +54,7 @@ func inRig(t *testing.T, test func(r *rig)) {
 			return connTo{address: address}, ctx.Err()
 		}}
 		test(r)
-		time.Sleep(Patience) // the last lookups end
+		time.Sleep(Timeout) // the last lookups end
 	})
 }
 
@@ -132,7 +132,7 @@ func TestADialTakesTheFirstAddressThatAnswers(t *testing.T) {
 }
 
 func TestAwaitOutlastsASilentNameServerAndOnlyOnce(t *testing.T) {
-	for want, await := range map[time.Duration]func(*Resolver, context.Context, []string){Patience: (*Resolver).Await, oneSilent + 2*late: (*Resolver).AwaitBriefly} {
+	for want, await := range map[time.Duration]func(*Resolver, context.Context, []string){Timeout: (*Resolver).Await, oneSilent + 2*late: (*Resolver).AwaitBriefly} {
 		inRig(t, func(r *rig) {
 			r.say(record{after: oneSilent, ips: "192.0.2.1"})
 			r.zone.Store("lost.invalid", record{after: time.Hour})
@@ -142,7 +142,7 @@ func TestAwaitOutlastsASilentNameServerAndOnlyOnce(t *testing.T) {
 				r.t.Errorf("after %v, want %v, the problems are %v and %v", waited, want, r.Problem(ash), r.Problem(addresses[1]))
 			}
 			r.expect("192.0.2.1")
-			time.Sleep(Patience)
+			time.Sleep(Timeout)
 			began = time.Now()
 			if await(r.Resolver, r.t.Context(), addresses); time.Since(began) != 0 {
 				r.t.Error("names that have a result were waited for again")

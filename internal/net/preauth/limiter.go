@@ -1,7 +1,7 @@
 // Package preauth bounds the connections that have not yet proved who they are.
 //
 // A fixed limit alone would let an anonymous client fill it with idle connections, and lock everyone out.
-// So whoever has had time enough to log in makes room, and the seats are shared by host. A listener
+// So whoever has had time enough to log in makes room, and the slots are shared by host. A listener
 // never waits here: its backlog is first come, first served, and one host could fill that too (flood.go).
 package preauth
 
@@ -19,56 +19,56 @@ import (
 )
 
 const (
-	// Seats is the most connections that are talked to at one address, but for
-	// the reserve, which is for hosts that have fewer than fewSeats.
-	Seats, reserve, fewSeats = 512, 256, 8
-	// maxQueued connections wait for a seat, and cost little more than a descriptor each.
+	// Slots is the most connections that are talked to at one address, but for
+	// the reserve, which is for hosts that have fewer than fewSlots.
+	Slots, reserve, fewSlots = 512, 256, 8
+	// maxQueued connections wait for a slot, and cost little more than a descriptor each.
 	maxQueued = 4096
 	// fairTime covers a TLS handshake and a login across the longest link.
 	fairTime = 2 * time.Second
-	// leastStay is how long a connection keeps its seat if it has had a handshake and proves nothing. So anonymous clients
+	// leastStay is how long a connection keeps its slot if it has had a handshake and proves nothing. So anonymous clients
 	// get a thousand handshakes a second, and not all the cores.
 	leastStay = 500 * time.Millisecond
 )
 
 // size is how many connections a limiter has room for.
-type size struct{ seats, reserve, queued int }
+type size struct{ slots, reserve, queued int }
 
 // sizeFor keeps a limiter to a quarter of the descriptors. A process that has a disk has two limiters.
 func sizeFor(descriptors int) size {
-	all := min(descriptors/4, Seats+reserve+maxQueued)
-	s := size{seats: min(Seats, all/2), reserve: min(reserve, all/4)}
-	s.queued = all - s.seats - s.reserve
+	all := min(descriptors/4, Slots+reserve+maxQueued)
+	s := size{slots: min(Slots, all/2), reserve: min(reserve, all/4)}
+	s.queued = all - s.slots - s.reserve
 	return s
 }
 
 // Lobby is ready to use as it is.
 type Limiter struct {
-	mu     sync.Mutex
-	size   size
-	hosts  map[netip.Addr]*host
-	seated list.List // of connections, oldest first
-	queued int
-	timer  *time.Timer // for when the oldest has had its time
+	mu       sync.Mutex
+	size     size
+	hosts    map[netip.Addr]*host
+	admitted list.List // of connections, oldest first
+	queued   int
+	timer    *time.Timer // for when the oldest has had its time
 }
 
 type host struct {
 	address netip.Addr
-	seats   int
+	slots   int
 	queue   list.List     // of connections, oldest first
 	turns   chan struct{} // see InTurn
 }
 
 // Pending is one connection in a limiter.
 type Pending struct {
-	limiter  *Limiter
-	conn     net.Conn
-	host     *host
-	place    *list.Element // in its host's queue, or among the seated; nil once it has left
-	seatedAt time.Time
-	waited   chan struct{} // closed once it has a seat, or has left
-	left     chan struct{} // closed once it has left
-	greeted  atomic.Bool   // with a TLS handshake
+	limiter    *Limiter
+	conn       net.Conn
+	host       *host
+	place      *list.Element // in its host's queue, or among the admitted; nil once it has left
+	admittedAt time.Time
+	waited     chan struct{} // closed once it has a slot, or has left
+	left       chan struct{} // closed once it has left
+	greeted    atomic.Bool   // with a TLS handshake
 }
 
 // HostOf tells clients apart, wherever something is shared among them.
@@ -88,12 +88,12 @@ func (l *Limiter) Enter(conn net.Conn) *Pending {
 	}
 	address := HostOf(conn)
 	if l.hosts[address] == nil {
-		l.hosts[address] = &host{address: address, turns: make(chan struct{}, fewSeats)}
+		l.hosts[address] = &host{address: address, turns: make(chan struct{}, fewSlots)}
 	}
 	p := &Pending{limiter: l, conn: conn, host: l.hosts[address], waited: make(chan struct{}), left: make(chan struct{})}
 	p.place = p.host.queue.PushBack(p)
 	l.queued++
-	if l.fillSeats(); l.queued > l.size.queued {
+	if l.fillSlots(); l.queued > l.size.queued {
 		longest := l.first(func(a, b *host) bool { return a.queue.Len() > b.queue.Len() })
 		l.putOut(longest.queue.Front())
 	}
@@ -102,7 +102,7 @@ func (l *Limiter) Enter(conn net.Conn) *Pending {
 
 // Await reports true once the connection may be talked to, or false once it has been closed.
 // Nothing more may be kept or queued for one that was closed: the limiter no longer counts it.
-func (p *Pending) Await() (seated bool) {
+func (p *Pending) Await() (admitted bool) {
 	<-p.waited
 	select {
 	case <-p.left:
@@ -114,7 +114,7 @@ func (p *Pending) Await() (seated bool) {
 
 // InTurn is Await, followed by wait, for a queue of the caller's that is first come, first served.
 // A host has only a few connections in that at a time, so those of another do not stand behind all of them.
-func (p *Pending) InTurn(wait func()) (seated bool) {
+func (p *Pending) InTurn(wait func()) (admitted bool) {
 	if !p.Await() {
 		return false
 	}
@@ -137,8 +137,8 @@ func (p *Pending) Greeting(config *tls.Config) *tls.Config {
 
 // End is for when the connection has ended, whether or not it has proved itself.
 func (p *Pending) End() {
-	if p.greeted.Load() && p.Await() && time.Since(p.seatedAt) < leastStay {
-		time.AfterFunc(leastStay-time.Since(p.seatedAt), p.Leave)
+	if p.greeted.Load() && p.Await() && time.Since(p.admittedAt) < leastStay {
+		time.AfterFunc(leastStay-time.Since(p.admittedAt), p.Leave)
 	} else {
 		p.Leave()
 	}
@@ -150,29 +150,29 @@ func (p *Pending) Leave() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.remove(p)
-	l.fillSeats()
+	l.fillSlots()
 }
 
-// fillSeats serves the hosts that have fewest first, and of a host's connections the newest.
+// fillSlots serves the hosts that have fewest first, and of a host's connections the newest.
 // In a queue that stands, the oldest are those whose clients are about to give up.
-func (l *Limiter) fillSeats() {
+func (l *Limiter) fillSlots() {
 	for l.queued > 0 {
-		h := l.first(func(a, b *host) bool { return a.seats < b.seats })
-		if taken := l.seated.Len(); taken < l.size.seats || h.seats < fewSeats && taken < l.size.seats+l.size.reserve {
+		h := l.first(func(a, b *host) bool { return a.slots < b.slots })
+		if taken := l.admitted.Len(); taken < l.size.slots || h.slots < fewSlots && taken < l.size.slots+l.size.reserve {
 			p := h.queue.Remove(h.queue.Back()).(*Pending)
-			p.place, p.seatedAt = l.seated.PushBack(p), time.Now()
-			l.queued, h.seats = l.queued-1, h.seats+1
+			p.place, p.admittedAt = l.admitted.PushBack(p), time.Now()
+			l.queued, h.slots = l.queued-1, h.slots+1
 			close(p.waited)
-		} else if left := fairTime - time.Since(l.seated.Front().Value.(*Pending).seatedAt); left <= 0 {
-			l.putOut(l.seated.Front())
+		} else if left := fairTime - time.Since(l.admitted.Front().Value.(*Pending).admittedAt); left <= 0 {
+			l.putOut(l.admitted.Front())
 		} else {
-			l.fillSeatsAfter(left)
+			l.fillSlotsAfter(left)
 			return
 		}
 	}
 }
 
-func (l *Limiter) fillSeatsAfter(d time.Duration) {
+func (l *Limiter) fillSlotsAfter(d time.Duration) {
 	if l.timer != nil {
 		l.timer.Reset(d)
 		return
@@ -180,7 +180,7 @@ func (l *Limiter) fillSeatsAfter(d time.Duration) {
 	l.timer = time.AfterFunc(d, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.fillSeats()
+		l.fillSlots()
 	})
 }
 
@@ -205,15 +205,15 @@ func (l *Limiter) remove(p *Pending) {
 		return
 	}
 	close(p.left)
-	if p.seatedAt.IsZero() {
+	if p.admittedAt.IsZero() {
 		p.host.queue.Remove(p.place)
 		l.queued--
 		close(p.waited)
 	} else {
-		l.seated.Remove(p.place)
-		p.host.seats--
+		l.admitted.Remove(p.place)
+		p.host.slots--
 	}
-	if p.place = nil; p.host.seats+p.host.queue.Len() == 0 {
+	if p.place = nil; p.host.slots+p.host.queue.Len() == 0 {
 		delete(l.hosts, p.host.address)
 	}
 }

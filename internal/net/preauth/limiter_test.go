@@ -23,14 +23,14 @@ func (c *conn) Close() error {
 	return nil
 }
 
-var fullSize = size{Seats, reserve, maxQueued}
+var fullSize = size{Slots, reserve, maxQueued}
 
 func isClosed(c conn) bool { return c.closed }
 
 func TestTheLongestWaitingStrangerMakesRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := Limiter{size: fullSize}
-		conns, began := make([]conn, Seats+2), time.Now()
+		conns, began := make([]conn, Slots+2), time.Now()
 		pending := l.Enter(&conns[0])
 		pending.Leave()
 		pending.Leave()
@@ -53,7 +53,7 @@ func TestOneHostCannotKeepAnotherWaiting(t *testing.T) {
 		for i := range silent {
 			l.Enter(&silent[i])
 		}
-		if open := slices.DeleteFunc(slices.Clone(silent), isClosed); len(open) != Seats+maxQueued || !silent[Seats].closed {
+		if open := slices.DeleteFunc(slices.Clone(silent), isClosed); len(open) != Slots+maxQueued || !silent[Slots].closed {
 			t.Errorf("%d connections were let in, or the oldest in the queue was kept", len(open))
 		}
 		var pendingConns []*Pending
@@ -61,10 +61,10 @@ func TestOneHostCannotKeepAnotherWaiting(t *testing.T) {
 		for i := range others {
 			pendingConns = append(pendingConns, l.Enter(&others[i]))
 		}
-		for i := 0; i < fewSeats; i++ {
+		for i := 0; i < fewSlots; i++ {
 			pendingConns[i].Await()
 		}
-		slices.Reverse(pendingConns[fewSeats:])
+		slices.Reverse(pendingConns[fewSlots:])
 		for _, pending := range pendingConns {
 			pending.Await()
 			pending.Leave()
@@ -88,18 +88,18 @@ func TestOneHostCannotFillTheQueueBehindTheLimiter(t *testing.T) {
 				g.InTurn(func() { queued.Add(1); <-served })
 			}()
 		}
-		flood := make([]conn, Seats+maxQueued+100)
+		flood := make([]conn, Slots+maxQueued+100)
 		for i := range flood {
 			enter(&flood[i])
 		}
-		if synctest.Wait(); queued.Load() != fewSeats || ended.Load() != 100 {
+		if synctest.Wait(); queued.Load() != fewSlots || ended.Load() != 100 {
 			t.Errorf("%d connections of one host are in the queue, and %d of the 100 that were closed have ended", queued.Load(), ended.Load())
 		}
 		enter(&conn{host: 1})
-		if synctest.Wait(); queued.Load() != fewSeats+1 {
+		if synctest.Wait(); queued.Load() != fewSlots+1 {
 			t.Error("the connection of another host is not in the queue")
 		}
-		time.Sleep(time.Hour) // all have their seats
+		time.Sleep(time.Hour) // all have their slots
 	})
 }
 
@@ -108,7 +108,7 @@ func TestStrangersGetOnlySoManyHandshakes(t *testing.T) {
 		l, began := Limiter{size: fullSize}, time.Now()
 		config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, nil }}
 		visit := func(then func(*Pending)) {
-			for range 3*Seats + 1 {
+			for range 3*Slots + 1 {
 				g := l.Enter(new(conn))
 				g.Await()
 				then(g)
@@ -130,7 +130,7 @@ func TestStrangersGetOnlySoManyHandshakes(t *testing.T) {
 
 func TestALimiterLeavesMostDescriptorsAlone(t *testing.T) {
 	for _, descriptors := range []int{1024, 8192, 1 << 20} {
-		if s := sizeFor(descriptors); s.seats+s.reserve+s.queued > descriptors/4 || min(s.seats, s.reserve, s.queued) < 64 {
+		if s := sizeFor(descriptors); s.slots+s.reserve+s.queued > descriptors/4 || min(s.slots, s.reserve, s.queued) < 64 {
 			t.Errorf("of %d descriptors it takes %+v", descriptors, s)
 		}
 	}

@@ -28,7 +28,7 @@ const (
 
 var testTiming = timing{
 	pulse: 20 * time.Millisecond, silence: 500 * time.Millisecond, stale: 300 * time.Millisecond,
-	redial: 20 * time.Millisecond, hasty: 100 * time.Millisecond, patient: time.Minute,
+	redial: 20 * time.Millisecond, hasty: 100 * time.Millisecond, longAttempt: time.Minute,
 }
 
 // newCluster has two sites, of which ash reaches chi through the proxy.

@@ -58,21 +58,21 @@ type Handler func(from cluster.Process, frame []byte)
 
 // timing holds the transport's durations, which tests shorten.
 type timing struct {
-	pulse   time.Duration // between signs of life on a connection
-	silence time.Duration // waiting this long for one ends the connection
-	stale   time.Duration // how long a frame waits for a connection
-	redial  time.Duration // between the first attempts to reach a peer
-	hasty   time.Duration // how long most attempts may take
-	patient time.Duration // how long one attempt at a time may take
+	pulse       time.Duration // between signs of life on a connection
+	silence     time.Duration // waiting this long for one ends the connection
+	stale       time.Duration // how long a frame waits for a connection
+	redial      time.Duration // between the first attempts to reach a peer
+	hasty       time.Duration // how long most attempts may take
+	longAttempt time.Duration // how long one attempt at a time may take
 }
 
 var defaultTiming = timing{
-	pulse:   400 * time.Millisecond,
-	silence: 2 * time.Second,
-	stale:   time.Second,
-	redial:  125 * time.Millisecond,
-	hasty:   400 * time.Millisecond,
-	patient: 10 * time.Second,
+	pulse:       400 * time.Millisecond,
+	silence:     2 * time.Second,
+	stale:       time.Second,
+	redial:      125 * time.Millisecond,
+	hasty:       400 * time.Millisecond,
+	longAttempt: 10 * time.Second,
 }
 
 // Network is one process's connections to all the others.
@@ -220,7 +220,7 @@ func (n *Network) Dial(ctx context.Context, to cluster.Process) (net.Conn, error
 	if p == nil {
 		return nil, fmt.Errorf("the layout has no process %q", to)
 	}
-	ctx, cancel := context.WithTimeout(ctx, n.timing.patient)
+	ctx, cancel := context.WithTimeout(ctx, n.timing.longAttempt)
 	defer cancel()
 	defer context.AfterFunc(p.ctx, cancel)()
 	opened := n.layout.Current().Format

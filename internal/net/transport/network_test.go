@@ -90,7 +90,7 @@ func testASlowLinkIsNotSilent(t *testing.T) {
 	env.Network().Impose(simnet.Fault{Between: func(_, _ string) bool { return true }, BytesPerSecond: 100 << 10})
 	c := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 1, env.FirstPort)
 	timing := testTiming
-	timing.stale = timing.patient
+	timing.stale = timing.longAttempt
 	from, to := openWithConfig(t, env.Config(c, ash), timing), openWithConfig(t, env.Config(c, chi), testTiming)
 	to.Serve(to.keep)
 	from.Send(chi, Bulk, make([]byte, 150<<10)) // three times the silence
@@ -107,7 +107,7 @@ func TestBackPressureFillsTheQueueAndLosesNothing(t *testing.T) { withoutHoldUps
 func playBackPressure(t *testing.T, heldUp func() bool) {
 	c, proxy := newCluster(t)
 	timing := testTiming
-	timing.stale = timing.patient
+	timing.stale = timing.longAttempt
 	from, to := open(t, c, ash, timing), open(t, c, chi, timing)
 	release := make(chan struct{})
 	to.Serve(func(peer cluster.Process, frame []byte) {

@@ -54,26 +54,26 @@ func awaitSilence(r *impatientReader) {
 	}
 }
 
-// impatientReader fails a read that gets no byte at all within its patience, or up to an eighth less.
+// impatientReader fails a read that gets no byte at all within its timeout, or up to an eighth less.
 //
 // A deadline that is put off still wakes the process at its old time. So deadlines are rounded
 // down to a grid, on which those of all connections share their wake-ups, and most reads change none.
 type impatientReader struct {
-	conn          net.Conn
-	from          io.Reader
-	patience      time.Duration // for the next read
-	laterPatience time.Duration
-	deadline      time.Time // as last set
+	conn         net.Conn
+	from         io.Reader
+	timeout      time.Duration // for the next read
+	laterTimeout time.Duration
+	deadline     time.Time // as last set
 }
 
 func (r *impatientReader) Read(b []byte) (int, error) {
-	latest, step := time.Now().Add(r.patience), r.patience/8
+	latest, step := time.Now().Add(r.timeout), r.timeout/8
 	if r.deadline.After(latest) || latest.Sub(r.deadline) > step {
 		r.deadline = latest.Add(-time.Duration(uint64(latest.UnixNano()) % uint64(step))) // unlike Truncate, this keeps the monotonic reading
 		if err := r.conn.SetReadDeadline(r.deadline); err != nil {
 			return 0, err
 		}
 	}
-	r.patience = r.laterPatience
+	r.timeout = r.laterTimeout
 	return r.from.Read(b)
 }

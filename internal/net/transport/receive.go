@@ -82,7 +82,7 @@ func (n *Network) accept() {
 
 // greet reads the caller's hello, and tells it if it is refused.
 func (n *Network) greet(ctx context.Context, raw net.Conn, pending *preauth.Pending) (conn net.Conn, h hello, err error) {
-	if err := raw.SetDeadline(time.Now().Add(n.timing.patient)); err != nil {
+	if err := raw.SetDeadline(time.Now().Add(n.timing.longAttempt)); err != nil {
 		return nil, h, err
 	}
 	var greeting []byte
@@ -145,7 +145,7 @@ func (n *Network) receiveFrames(ctx context.Context, conn net.Conn, p *peer, h h
 		return // the log calls again
 	}
 	// The first byte takes a round trip. Later ones keep the pulses' pace, however long the link is.
-	incoming := &impatientReader{conn: conn, from: socket.CountingReader(conn, &lane.received), patience: n.timing.patient, laterPatience: n.timing.silence}
+	incoming := &impatientReader{conn: conn, from: socket.CountingReader(conn, &lane.received), timeout: n.timing.longAttempt, laterTimeout: n.timing.silence}
 	frames := frameReader{from: bufio.NewReaderSize(incoming, bufferBytes), maxBytes: uint32(largestFrame(h.from, h.lane))}
 	frames.onFirst = func() { n.calls.carry(c) }
 	frames.onPulse = func(active format.Version) error { return n.agree(h, active) }

@@ -122,7 +122,7 @@ func (s *sender) renewal(ctx context.Context, conn net.Conn) <-chan *admitted {
 		}
 		// At random moments, so that the lanes to a quorum do not all pause at once.
 		for clock.Sleep(ctx, rand.N(n.timing.silence/2)) {
-			limited, cancel := context.WithTimeout(ctx, n.timing.patient)
+			limited, cancel := context.WithTimeout(ctx, n.timing.longAttempt)
 			next, err := n.connect(limited, s.peer, s.lane)
 			cancel()
 			if err != nil {

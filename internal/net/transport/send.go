@@ -120,7 +120,7 @@ func (t timing) redialAfter(outage time.Duration, hanging bool) time.Duration {
 func (s *sender) try(ctx context.Context, patient bool, outcome chan<- attempt) {
 	limit := s.network.timing.hasty
 	if patient {
-		limit = s.network.timing.patient
+		limit = s.network.timing.longAttempt
 	}
 	limited, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
@@ -165,7 +165,7 @@ func (s *sender) pump(to *admitted) *admitted {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	n.spawn(func() {
 		defer hangUp()
-		awaitSilence(&impatientReader{conn: conn, from: socket.Reader(conn), patience: n.timing.silence, laterPatience: n.timing.silence})
+		awaitSilence(&impatientReader{conn: conn, from: socket.Reader(conn), timeout: n.timing.silence, laterTimeout: n.timing.silence})
 	})
 
 	nextPulse, renewed := n.nextPulse(), s.renewal(ctx, conn)

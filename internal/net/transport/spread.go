@@ -132,7 +132,7 @@ func (n *Network) Superseding(suspect func() bool) []cluster.Process {
 func (n *Network) awaitTurn(p *peer) bool {
 	if p.name.Role() == cluster.RoleStore && p.name.Place() != n.self.Place() && p.agreed.Load() {
 		select {
-		case <-time.After(n.timing.patient):
+		case <-time.After(n.timing.longAttempt):
 		case <-p.ctx.Done():
 		}
 	}
@@ -148,7 +148,7 @@ func (n *Network) seeOff(p *peer) {
 }
 
 func (n *Network) compareWith(ctx context.Context, p *peer) error {
-	ctx, cancel := context.WithTimeout(ctx, n.timing.patient)
+	ctx, cancel := context.WithTimeout(ctx, n.timing.longAttempt)
 	defer cancel()
 	conn, err := n.connect(ctx, p, layoutLane)
 	if err != nil {
@@ -165,7 +165,7 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 	case <-n.serving: // until then the process is opening, and counts on one layout
 	case <-n.ctx.Done():
 	}
-	if err := conn.SetDeadline(time.Now().Add(n.timing.patient)); err != nil {
+	if err := conn.SetDeadline(time.Now().Add(n.timing.longAttempt)); err != nil {
 		return err
 	}
 	frames := &frameReader{from: conn, maxBytes: smallFrameBytes}

@@ -188,7 +188,7 @@ func TestAStoreIsAskedForItsEraAtOnce(t *testing.T) {
 	after.Version = uint64(recovery.Era{Number: 101}.FirstTerm())
 	start(t, after, "ash/store-0")
 	witness := start(t, before, "nyc/witness")
-	ctx, cancel := context.WithTimeout(t.Context(), witness.timing.patient/2)
+	ctx, cancel := context.WithTimeout(t.Context(), witness.timing.longAttempt/2)
 	defer cancel()
 	if !witness.awaitTurn(&peer{name: "ash/store-0", ctx: ctx}) {
 		t.Fatal("the witness waits before it asks")

@@ -71,7 +71,7 @@ func (n *Network) announceUsers(refiled <-chan struct{}) {
 		select {
 		case <-refiled:
 			_, refiled = n.keys.FiledUsers()
-			again = time.After(n.timing.patient)
+			again = time.After(n.timing.longAttempt)
 		case <-again:
 		case <-n.ctx.Done():
 			return

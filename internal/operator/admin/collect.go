@@ -20,6 +20,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
+	"holdout/internal/trail/recorder"
 	"holdout/internal/voting"
 )
 
@@ -29,8 +30,8 @@ const (
 	askTimeout = time.Second
 	// undecidedTimeout replaces it while the answers do not show whether the cluster is writable. Status must end within 2 s.
 	undecidedTimeout = 1600 * time.Millisecond
-	// Patience is how long a process has to answer before a command may act as if it were gone.
-	Patience = 3 * time.Second
+	// Timeout is how long a process has to answer before a command may act as if it were gone.
+	Timeout = 3 * time.Second
 	// leaderForgotten is a little longer than a gateway goes on believing in a leader that has died.
 	leaderForgotten = 600 * time.Millisecond
 )
@@ -44,7 +45,7 @@ func Ask(ctx context.Context, client *adminrpc.Client, p cluster.Process, answer
 
 // AskPatiently is Ask for a caller that draws a conclusion from silence.
 func AskPatiently(ctx context.Context, client *adminrpc.Client, p cluster.Process, answer any) error {
-	ctx, cancel := context.WithTimeout(ctx, Patience)
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	return client.Get(ctx, p, "/status", answer)
 }
@@ -56,7 +57,8 @@ type answers struct {
 	stores    map[cluster.Process]*storeapi.Status
 	gateways  map[cluster.Process]*gatewayapi.Status
 	running   map[cluster.Process]Running
-	keys      map[cluster.Process]*certs.Status   // of those that have any
+	keys      map[cluster.Process]*certs.Status // of those that have any
+	trails    map[cluster.Process]recorder.Status
 	denials   map[cluster.Process]error           // by those that run, but would not answer this asker
 	ailments  map[cluster.Process]string          // why a log or a store that is up has no data to serve
 	markers   map[cluster.Process]logpos.Position // of the witnesses
@@ -83,6 +85,7 @@ func newAnswers() answers {
 		markers:  map[cluster.Process]logpos.Position{},
 		running:  map[cluster.Process]Running{},
 		keys:     map[cluster.Process]*certs.Status{},
+		trails:   map[cluster.Process]recorder.Status{},
 		denials:  map[cluster.Process]error{},
 		lookups:  map[cluster.Process]error{},
 		logs:     map[string]*logapi.Status{},
@@ -99,7 +102,7 @@ func Collect(ctx context.Context, client *adminrpc.Client) Status {
 
 // CollectPatiently is Collect for a command that acts on the result.
 func CollectPatiently(ctx context.Context, client *adminrpc.Client) Status {
-	return collect(ctx, client, Patience)
+	return collect(ctx, client, Timeout)
 }
 
 func collect(ctx context.Context, client *adminrpc.Client, limit time.Duration) Status {
@@ -131,7 +134,7 @@ func collect(ctx context.Context, client *adminrpc.Client, limit time.Duration) 
 			defer mu.Unlock()
 			if err == nil {
 				heard.add(p, answer)
-				heard.running[p], heard.keys[p] = shared.Running, shared.Keys
+				heard.running[p], heard.keys[p], heard.trails[p] = shared.Running, shared.Keys, shared.Trail
 			} else if errors.Is(err, adminrpc.ErrDenied) {
 				heard.denials[p] = err
 			} else if lookup := client.LookupProblem(p); lookup != nil {

@@ -91,13 +91,13 @@ func TestDistanceNeverMakesAClusterLookUnwritable(t *testing.T) {
 			if took := time.Since(began); !strings.HasPrefix(headline, trips.headline) || took > undecidedTimeout {
 				t.Errorf("after %v: %s", took, headline)
 			}
-			time.Sleep(Patience) // for the answers that are still on their way
+			time.Sleep(Timeout) // for the answers that are still on their way
 		}))
 	}
 }
 
 func TestANearGatewayThatIsCutOffDoesNotSpeakForDistantOnes(t *testing.T) {
-	for headline, wait := range map[string]time.Duration{"DEGRADED: writable": 1200 * time.Millisecond, "UNKNOWN": Patience} {
+	for headline, wait := range map[string]time.Duration{"DEGRADED: writable": 1200 * time.Millisecond, "UNKNOWN": Timeout} {
 		t.Run(headline, simtest.Subtest(func(t *testing.T) {
 			s := newScene(t)
 			s.Cluster = cluster.Loopback(everybody, []string{"x", "y"}, 1, s.env.FirstPort)
@@ -111,7 +111,7 @@ func TestANearGatewayThatIsCutOffDoesNotSpeakForDistantOnes(t *testing.T) {
 			if got := Collect(t.Context(), s.env.AdminClient(s.Cluster)).Headline(); !strings.HasPrefix(got, headline) {
 				t.Error(got)
 			}
-			time.Sleep(Patience)
+			time.Sleep(Timeout)
 		}))
 	}
 }

@@ -57,12 +57,12 @@ type verdict struct {
 	ready   bool
 }
 
-func (e *examiner) examine(patience time.Duration) (alive, ready bool) {
+func (e *examiner) examine(timeout time.Duration) (alive, ready bool) {
 	v := e.join()
 	select {
 	case <-v.reached:
 		return true, v.ready
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		return false, false
 	}
 }

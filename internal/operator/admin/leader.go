@@ -12,15 +12,15 @@ import (
 )
 
 const (
-	// leaderPatience outlasts an election, so that a command rides out a failover.
-	leaderPatience = 5 * time.Second
-	askAgainAfter  = 50 * time.Millisecond
+	// leaderTimeout outlasts an election, so that a command rides out a failover.
+	leaderTimeout = 5 * time.Second
+	askAgainAfter = 50 * time.Millisecond
 )
 
 // Leader finds the log that leads, as a quorum has just confirmed. It may lose the lead at any
 // moment, so the operation that it is then given must check for itself. A leader in a format below format.Oldest is refused.
 func Leader(ctx context.Context, client *adminrpc.Client) (cluster.Process, error) {
-	patience, cancel := context.WithTimeout(ctx, leaderPatience)
+	timeout, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	// Each log is asked again at its own pace, so one that hangs delays no other.
 	logs := client.Cluster.Logs()
@@ -28,11 +28,11 @@ func Leader(ctx context.Context, client *adminrpc.Client) (cluster.Process, erro
 	for _, log := range logs {
 		go func() {
 			for {
-				if c, leads := claimOf(patience, client, log); leads {
+				if c, leads := claimOf(timeout, client, log); leads {
 					claims <- c
 					return
 				}
-				if !clock.Sleep(patience, askAgainAfter) {
+				if !clock.Sleep(timeout, askAgainAfter) {
 					return
 				}
 			}
@@ -41,7 +41,7 @@ func Leader(ctx context.Context, client *adminrpc.Client) (cluster.Process, erro
 	select {
 	case c := <-claims:
 		return c.log, c.running.check(c.log)
-	case <-patience.Done():
+	case <-timeout.Done():
 	}
 	if ctx.Err() != nil {
 		return "", ctx.Err()

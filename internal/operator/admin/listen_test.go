@@ -56,7 +56,7 @@ func TestALoginKeepsOnlySoManyConnections(t *testing.T) {
 				g.request(thief)
 				defer g.Close()
 			}
-			if c.open > 1+most+preauth.Seats || other.Conn.(*crowdConn).closed {
+			if c.open > 1+most+preauth.Slots || other.Conn.(*crowdConn).closed {
 				t.Errorf("a login of role %s keeps %d connections, or has pushed out another's", role, c.open)
 			}
 			t.Cleanup(func() {

@@ -6,6 +6,7 @@
 package admin
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/pprof"
@@ -15,6 +16,7 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/process"
+	"holdout/internal/trail/recorder"
 )
 
 // Serve answers on a process's admin address until stop is called. Any login may
@@ -25,6 +27,7 @@ func Serve(cfg process.Config, views, operations func(*http.ServeMux)) (stop fun
 	views(mux)
 	HandleProfiles(restricted)
 	operations(restricted)
+	adminrpc.Report.Handle(restricted, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil }) // Guard has recorded it
 	c := cfg.Layout.Current()
 	return ServeHTTP(cfg, c.Endpoint(cfg.Self).Admin, adminrpc.Identify(c, cfg.Self, Guard(cfg, mux, restricted)))
 }
@@ -42,12 +45,13 @@ type common struct {
 	Running Running           `json:"running"`
 	Keys    *certs.Status     `json:"keys,omitempty"`
 	Met     []cluster.Process `json:"met,omitempty"` // see process.Acquaintances
+	Trail   recorder.Status   `json:"trail,omitzero"`
 }
 
 // withCommon adds those fields to a server's status, which spares a collection a second handshake.
 func withCommon(status any, cfg process.Config) any {
 	var fields map[string]json.RawMessage
-	for _, part := range []any{status, common{Running{format.ThisBuild(), cfg.Layout.Current().Format}, cfg.Keys.Status(), cfg.Met.List()}} {
+	for _, part := range []any{status, common{Running{format.ThisBuild(), cfg.Layout.Current().Format}, cfg.Keys.Status(), cfg.Met.List(), cfg.Trail.Status()}} {
 		text, err := json.Marshal(part)
 		if err != nil || json.Unmarshal(text, &fields) != nil {
 			return status // whose encoding will say what is wrong

@@ -60,6 +60,8 @@ type Status struct {
 
 	IDRetention      logapi.RetentionStatus `json:"id_retention,omitzero"`
 	PostingRetention logapi.RetentionStatus `json:"posting_retention,omitzero"`
+	// Importing means that only `holdout import` and RESEND AT may write accounts and holds. Expiry is then paused too.
+	Importing bool `json:"importing,omitempty"`
 	// ExpiryPaused means that no hold expires until `holdout resume-expiry`.
 	ExpiryPaused bool         `json:"expiry_paused,omitempty"`
 	Backup       BackupStatus `json:"backup,omitzero"`
@@ -144,10 +146,11 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 			s.Remedy = "If this machine is only far from the gateways, or cut off, they may be taking writes: ask again from one that is near them. Otherwise: " + s.Remedy
 		}
 	}
-	s.IDRetention, s.PostingRetention, s.ExpiryPaused = view.IDRetention, view.PostingRetention, view.ExpiryPaused
+	s.IDRetention, s.PostingRetention, s.ExpiryPaused, s.Importing = view.IDRetention, view.PostingRetention, view.ExpiryPaused, view.Importing
 	s.Backup = a.backup(c)
 	s.CertificatesExpire = a.firstExpiry()
 	s.Concerns = append(append(s.concerns(), a.slowParts(c, view.Outlook.Voting)...), a.keyConcerns(c, s.Time)...)
+	s.Concerns = append(s.Concerns, a.trailConcerns(c, s.Writable)...)
 	s.Health = s.health()
 	if denying := slices.Sorted(maps.Keys(a.denials)); len(denying) > 0 && len(a.up) == 0 {
 		s.denial = a.denials[denying[0]]

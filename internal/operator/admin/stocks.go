@@ -15,9 +15,9 @@ func Stocks(ctx context.Context, client *adminrpc.Client) map[cluster.Process]st
 	return StocksBy(ctx, client, storeapi.Inventory)
 }
 
-// StocksBy is Stocks with a choice of the question, and with Patience.
+// StocksBy is Stocks with a choice of the question, and with Timeout.
 func StocksBy(ctx context.Context, client *adminrpc.Client, question adminrpc.Operation[struct{}, storeapi.Stock]) map[cluster.Process]storeapi.Stock {
-	ctx, cancel := context.WithTimeout(ctx, Patience)
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	var stores []cluster.Process
 	for _, site := range client.Cluster.Sites {

@@ -5,14 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"holdout/internal/logpos"
 	"io"
 	"maps"
 	"slices"
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
+	"holdout/internal/logpos"
 	"holdout/internal/operator/holdaudit"
 	"holdout/internal/storage/backupfile"
 )
@@ -74,9 +74,9 @@ func (s *source) restated(exported io.Reader, name cluster.Process, p cluster.Pa
 		file := backupfile.NewWriter(writer, p, s.at)
 		_, err := backupfile.Read(exported, s.client.Cluster.HashSecret, p, s.pinned[name], func(key, value []byte) error {
 			if excess, ok := s.excesses[string(key)]; ok {
-				value = engine.Rebalanced(key, value, excess)
+				value = schema.Rebalanced(key, value, excess)
 			}
-			if !engine.Lasting(key, value, s.at.Times) {
+			if !schema.Lasting(key, value, s.at.Times) {
 				return nil
 			}
 			return file.Add(key, value)

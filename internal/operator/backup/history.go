@@ -45,9 +45,9 @@ func (s *snapshotting) leadersHistory(ctx context.Context) (logpos.History, erro
 // refuseIfRepositoryIsAhead keeps a snapshot from being placed among the objects of an earlier history. A repository orders
 // its objects by position, so the old log would seem to continue the snapshot, and a restore would take the old data for the newer.
 func (s *snapshotting) refuseIfRepositoryIsAhead(ctx context.Context) error {
-	releasedNow := func() (backuprepo.Stamp, error) {
+	releasedNow := func() (backuprepo.Position, error) {
 		leader, err := confirmedLeader(ctx, s.client)
-		return backuprepo.Stamp{Era: leader.released.Term.Era(), Index: leader.released.Index}, err
+		return backuprepo.Position{Era: leader.released.Term.Era(), Index: leader.released.Index}, err
 	}
 	released, err := releasedNow()
 	if err != nil {

@@ -26,8 +26,8 @@ import (
 const (
 	// readerBytesPerSecond is about what one reader of a store saves, with the rests that it takes.
 	readerBytesPerSecond = 64 << 20
-	// startPatience outlasts a change of leader.
-	startPatience = 5 * time.Second
+	// startTimeout outlasts a change of leader.
+	startTimeout = 5 * time.Second
 	// maxPasses ends a snapshot whose stores keep losing their position.
 	maxPasses = 20
 	// maxDrafts lets a backup begin anew once, if its draft is withdrawn.
@@ -122,7 +122,7 @@ func (s *snapshotting) start(ctx context.Context) (from *source, err error) {
 		if err = s.checkArchiversKeys(ctx); err == nil { // first, so that every segment for an old key ends before the position
 			from, err = s.pin(ctx)
 		}
-		if err == nil || hopeless(err) || time.Since(began) > startPatience || !clock.Sleep(ctx, retryPause) {
+		if err == nil || hopeless(err) || time.Since(began) > startTimeout || !clock.Sleep(ctx, retryPause) {
 			return from, err
 		}
 	}
@@ -214,14 +214,6 @@ func (s *snapshotting) relay(ctx context.Context, from *source, name cluster.Pro
 	pace := &throttle{bytesPerSecond: order.BytesPerSecond}
 	order.BytesPerSecond = 0
 	return s.repository.WritePart(ctx, order, from.at, func(_ engine.Times, visit backupfile.Visitor) error {
-		body, err := storeapi.Export.Open(ctx, from.client, name, storeapi.Part{Backup: from.id, Partition: order.Partition})
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		restated := from.restated(pace.reader(ctx, body), name, order.Partition)
-		defer restated.Close()
-		_, err = backupfile.Read(restated, from.client.Cluster.HashSecret, order.Partition, from.at, visit)
-		return err
+		return from.read(ctx, name, order.Partition, pace, visit)
 	})
 }

@@ -21,7 +21,7 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/datadir"
@@ -166,7 +166,7 @@ func (t *taking) fetch(ctx context.Context, name cluster.Process, p cluster.Part
 	defer file.Close()
 	restated := t.source.restated(pace.reader(ctx, body), name, p)
 	defer restated.Close()
-	var tally engine.Tally
+	var tally schema.Tally
 	found, err := backupfile.Read(io.TeeReader(restated, file), t.backup.HashSecret, p, t.source.at, func(key, value []byte) error {
 		tally.Count(key, value)
 		return nil

@@ -171,7 +171,7 @@ func TestParquetJoinsMorePartsThanAFileCanHaveRowGroups(t *testing.T) {
 
 func TestNoSeparatorLaysBareAFormula(t *testing.T) {
 	for _, text := range []string{"x;=1+1;", "x\t@SUM(1)", "x\n+1", "x\r-1", `x; "=1"`, "=1;=2"} {
-		encoded, found := strings.CutPrefix(Cell(text), encodedPrefix)
+		encoded, found := strings.CutPrefix(Cell(text), EncodedPrefix)
 		if got, err := base64.StdEncoding.DecodeString(encoded); !found || err != nil || string(got) != text {
 			t.Errorf("%q became %q", text, Cell(text))
 		}

@@ -74,7 +74,10 @@ func isPlain(text string) bool {
 }
 
 // texts adds values that come from Text.
-func (l *line) texts(values ...string) {
+func (l *line) texts(values ...string) { l.textsAs(Cell, values...) }
+
+// textsAs is texts with another rule for the cells of CSV.
+func (l *line) textsAs(cell func(string) string, values ...string) {
 	for _, text := range values {
 		if isPlain(text) {
 			l.plain(text)
@@ -84,7 +87,7 @@ func (l *line) texts(values ...string) {
 		out := bytes.NewBuffer(l.bytes)
 		if l.format == CSV {
 			l.quoting.Reset(out)
-			_ = csv.NewWriter(&l.quoting).WriteAll([][]string{{Cell(text)}}) // a buffer takes all
+			_ = csv.NewWriter(&l.quoting).WriteAll([][]string{{cell(text)}}) // a buffer takes all
 		} else {
 			encoder := json.NewEncoder(out)
 			encoder.SetEscapeHTML(false)

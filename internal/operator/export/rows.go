@@ -92,18 +92,19 @@ func limit(text string) *int64 {
 	return &n
 }
 
-const encodedPrefix = "base64:"
+// EncodedPrefix begins a value that is written in base 64.
+const EncodedPrefix = "base64:"
 
 // Text makes a client's bytes fit a format that allows only UTF-8, in a way that can be undone.
 func Text(value string) string {
-	if value == "" || utf8.ValidString(value) && !strings.ContainsRune(value, 0) && !strings.HasPrefix(value, encodedPrefix) {
+	if value == "" || utf8.ValidString(value) && !strings.ContainsRune(value, 0) && !strings.HasPrefix(value, EncodedPrefix) {
 		return value
 	}
 	return encode(value)
 }
 
 func encode(value string) string {
-	return encodedPrefix + base64.StdEncoding.EncodeToString([]byte(value))
+	return EncodedPrefix + base64.StdEncoding.EncodeToString([]byte(value))
 }
 
 const formulaStarts = "-=+@＝＋－＠"

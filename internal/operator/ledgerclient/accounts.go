@@ -116,19 +116,25 @@ func (c *Client) Lookup(ctx context.Context, ids []string) ([]Decision, error) {
 	return decisions, err
 }
 
-// Find gives the fields of the account of a name, and those of the id of that name. Each is empty if there is none.
-func (c *Client) Find(ctx context.Context, name string) (account, id []Field, err error) {
-	replies, err := c.ask(ctx, []any{"ACCOUNT", name}, []any{"LOOKUP", name})
+// FieldsOfAccount is empty if there is no such account.
+func (c *Client) FieldsOfAccount(ctx context.Context, name string) ([]Field, error) {
+	return c.fields(ctx, "ACCOUNT", name)
+}
+
+// FieldsOfID is empty if no such id is remembered.
+func (c *Client) FieldsOfID(ctx context.Context, id string) ([]Field, error) {
+	return c.fields(ctx, "LOOKUP", id)
+}
+
+func (c *Client) fields(ctx context.Context, command ...any) (all []Field, err error) {
+	replies, err := c.ask(ctx, command)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	fields := func(reply any) (all []Field) {
-		for field, value := range pairs(reply) {
-			all = append(all, Field{field, value})
-		}
-		return all
+	for field, value := range pairs(replies[0]) {
+		all = append(all, Field{field, value})
 	}
-	return fields(replies[0]), fields(replies[1]), nil
+	return all, nil
 }
 
 // Field is one pair of a reply.

@@ -1,5 +1,5 @@
 // Package ledgerclient reads postings, accounts and ids through the gateways, with the
-// commands that any application has. It only reads, so every request is safe to repeat.
+// commands that any application has. It writes only the rows of an import, so every request is safe to repeat.
 package ledgerclient
 
 import (
@@ -26,8 +26,8 @@ const (
 	replyTimeout = 15 * time.Second
 	// loginTimeout covers dialling, the handshake and AUTH.
 	loginTimeout = 5 * time.Second
-	// patience is how long a request is tried again. Longer outages end the job, which can then be resumed.
-	patience   = time.Minute
+	// timeout is how long a request is tried again. Longer outages end the job, which can then be resumed.
+	timeout    = time.Minute
 	retryPause = 200 * time.Millisecond
 	// searchPause leaves most of the time to the known gateways, where a search is slow because no log can be reached.
 	searchPause = 5 * time.Second
@@ -127,7 +127,7 @@ func (c *Client) persist(ctx context.Context, verb any, try func(gateway *redis.
 		}
 		var refused redis.Error
 		final := errors.As(err, &refused) && !passingRefusal.MatchString(refused.Error())
-		if final || time.Since(began) > patience {
+		if final || time.Since(began) > timeout {
 			address := c.gateways[c.current].Options().Addr
 			if !final {
 				err = cmp.Or(hostnames.System.Problem(address), err)

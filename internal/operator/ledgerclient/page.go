@@ -34,29 +34,39 @@ func (r *pageReader) close() {
 
 // ask sends a command whose reply is a list of postings.
 func (r *pageReader) ask(ctx context.Context, gateway *redis.Client, command []any) (page []Posting, err error) {
+	request := resp.AppendArray(nil, len(command))
+	for _, word := range command {
+		request = resp.AppendBulk(request, text(word))
+	}
+	err = r.exchange(ctx, gateway, func(conn net.Conn) (err error) {
+		if _, err = conn.Write(request); err == nil {
+			page, err = r.read(conn)
+		}
+		return err
+	})
+	return page, err
+}
+
+// exchange lends the connection for one request and its reply, and closes it after any error.
+func (r *pageReader) exchange(ctx context.Context, gateway *redis.Client, talk func(net.Conn) error) error {
 	if r.gateway != gateway {
 		r.close()
 		dialing, cancel := context.WithTimeout(ctx, loginTimeout)
 		defer cancel()
 		conn, err := gateway.Options().Dialer(dialing, "tcp", gateway.Options().Addr)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		r.gateway, r.conn = gateway, conn
 	}
-	request, conn := resp.AppendArray(nil, len(command)), r.conn
-	for _, word := range command {
-		request = resp.AppendBulk(request, text(word))
-	}
+	conn := r.conn
 	keep := context.AfterFunc(ctx, func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(replyTimeout))
-	if _, err = conn.Write(request); err == nil {
-		page, err = r.read(conn)
-	}
+	err := talk(conn)
 	if !keep() || err != nil {
 		r.close()
 	}
-	return page, err
+	return err
 }
 
 // readBytes is the least room for one read.

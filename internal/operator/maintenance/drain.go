@@ -48,7 +48,7 @@ func ask(ctx context.Context, client *adminrpc.Client, op adminrpc.Operation[quo
 	if err := keepTrying(ctx, hiccup, request); err != nil {
 		return err
 	}
-	return keepTrying(ctx, patience, func(ctx context.Context) error {
+	return keepTrying(ctx, timeout, func(ctx context.Context) error {
 		status, err := leadersView(ctx, client)
 		if err != nil {
 			return err

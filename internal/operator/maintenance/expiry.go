@@ -11,7 +11,7 @@ import (
 
 // ResumeExpiry lets holds expire again, and returns once no failover can take that back.
 func ResumeExpiry(ctx context.Context, client *adminrpc.Client) error {
-	return keepTrying(ctx, patience, func(ctx context.Context) error {
+	return keepTrying(ctx, timeout, func(ctx context.Context) error {
 		leader, err := admin.Leader(ctx, client)
 		if err != nil {
 			return err

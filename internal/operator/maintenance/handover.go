@@ -27,7 +27,7 @@ func HandOver(ctx context.Context, client *adminrpc.Client, site string) (newLea
 		}
 	}
 	if err = keepTrying(ctx, hiccup, h.try); err != nil && h.begun > 0 {
-		err = keepTrying(ctx, patience, h.try)
+		err = keepTrying(ctx, timeout, h.try)
 	}
 	if err != nil {
 		return "", err

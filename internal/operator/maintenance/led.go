@@ -119,7 +119,7 @@ func (r *Recovery) depose(ctx context.Context, leader cluster.Process) error {
 	if err := r.suspendVoters(ctx); err != nil {
 		return err
 	}
-	if keepTrying(ctx, patience, func(ctx context.Context) error { return askWhoLeads(ctx, r.client).refuseIfLed() }) != nil {
+	if keepTrying(ctx, timeout, func(ctx context.Context) error { return askWhoLeads(ctx, r.client).refuseIfLed() }) != nil {
 		return fmt.Errorf("the old voters are suspended, but %s has not stepped down; restart it, and run this again to finish the recovery", leader)
 	}
 	return fmt.Errorf("%s was still leading, so the old voters have only been suspended; run this again to finish the recovery", leader.Place())

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// patience outlasts a failover and the probation that follows it.
-	patience = 15 * time.Second
+	// timeout outlasts a failover and the probation that follows it.
+	timeout = 15 * time.Second
 	// hiccup is how long a refusal is put down to a passing lag or an election.
 	hiccup    = 3 * time.Second
 	pollEvery = 50 * time.Millisecond
@@ -29,7 +29,7 @@ const (
 func keepTrying(ctx context.Context, limit time.Duration, try func(context.Context) error) error {
 	deadline := time.Now().Add(limit)
 	for {
-		attempt, cancel := context.WithTimeout(ctx, patience)
+		attempt, cancel := context.WithTimeout(ctx, timeout)
 		err := try(attempt)
 		cancel()
 		if err == nil || time.Now().After(deadline) {

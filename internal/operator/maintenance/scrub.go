@@ -63,7 +63,7 @@ func RefuseIfOutOfService(ctx context.Context, client *adminrpc.Client, proposed
 
 // resumeOrOrderScrub knows a pass by the time at which it began, since a leader that has not heard of it may use its number again.
 func resumeOrOrderScrub(ctx context.Context, client *adminrpc.Client, leader cluster.Process, pass scrubapi.Pass) (logapi.ScrubOrder, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var status logapi.Status
 	if pass.Number != 0 && admin.AskPatiently(ctx, client, leader, &status) == nil {

@@ -222,15 +222,15 @@ func (r *Recovery) chooseStores(ctx context.Context, o Choice) error {
 	return refusal
 }
 
-// alignPatience lets a store replay the most that it keeps of its redo log.
-const alignPatience = 30 * time.Minute
+// alignTimeout lets a store replay the most that it keeps of its redo log.
+const alignTimeout = 30 * time.Minute
 
 // alignStores has each store put its share on its disk, and be ready to go on from the era's end.
 func (r *Recovery) alignStores(ctx context.Context) error {
 	if r.copy == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, alignPatience)
+	ctx, cancel := context.WithTimeout(ctx, alignTimeout)
 	defer cancel()
 	var failure error
 	failures := adminrpc.FromAll(slices.Collect(maps.Keys(r.copy.shares)), func(p cluster.Process) (error, error) {

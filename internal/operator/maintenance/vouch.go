@@ -99,7 +99,7 @@ func (d Doubt) Vouch(ctx context.Context, client *adminrpc.Client) (admin.Status
 			return admin.Status{}, err
 		}
 	}
-	return awaitWrites(ctx, client, patience)
+	return awaitWrites(ctx, client, timeout)
 }
 
 func awaitWrites(ctx context.Context, client *adminrpc.Client, limit time.Duration) (status admin.Status, err error) {

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+
+	"holdout/internal/operator/sheet"
 )
 
 // AmountStyle says how a file writes its amounts.
@@ -28,7 +30,6 @@ var (
 	amountParts  = regexp.MustCompile(`^([-+( \p{Sc}A-Z]*)([.,]?\d(?:[\d.,' ]*[\d.,])?)([-) \p{Sc}A-Z]*)$`)
 	currencyCode = regexp.MustCompile(`[A-Z]{3,}`)
 	currencySign = regexp.MustCompile(`\p{Sc}`)
-	scientific   = regexp.MustCompile(`^-?\d([.,]\d+)?[eE][-+]\d+$`)
 	// Groups have three digits, or in India two, but for the last.
 	wholePart = map[string]*regexp.Regexp{
 		".": regexp.MustCompile(`^(\d*|[1-9]\d{0,2}((,\d{2,3})*,\d{3}|( \d{3})+|('\d{3})+))$`),
@@ -60,7 +61,7 @@ func plain(cell string) string {
 // It never rounds, and never guesses: it drops only what cannot change the amount.
 func (s AmountStyle) parse(cell, stated string) (amount int64, currency string, err error) {
 	text := plain(cell)
-	if scientific.MatchString(text) {
+	if sheet.LooksRounded(text) {
 		return 0, "", errors.New("it is in scientific notation, in which a spreadsheet may have rounded it; export the file again with that column as text")
 	}
 	parts := amountParts.FindStringSubmatch(text)

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"holdout/internal/operator/sheet"
 )
 
 // A role is what a column gives. It follows from a flag or from the column's name, and never from what the cells look like:
@@ -89,12 +91,12 @@ type table struct {
 
 func newTable(l Layout, h header) (*table, error) {
 	known, with := processorOf(h)
-	t := &table{Layout: l, header: h, columns: make([]column, len(h.names)), debit: -1}
+	t := &table{Layout: l, header: h, columns: make([]column, len(h.Names)), debit: -1}
 	t.DebitColumn, t.CurrencyColumn = cmp.Or(l.DebitColumn, with.debit), cmp.Or(l.CurrencyColumn, with.currency)
-	if err := t.readUnit(unitsOfName(h.names[h.amount]), unitsOfName(t.DebitColumn)); err != nil {
+	if err := t.readUnit(unitsOfName(h.Names[h.amount]), unitsOfName(t.DebitColumn)); err != nil {
 		return nil, err
 	}
-	for i, name := range h.names {
+	for i, name := range h.Names {
 		t.columns[i] = t.byName(name, known)
 	}
 	for _, name := range l.IgnoredColumns {
@@ -117,7 +119,7 @@ func newTable(l Layout, h header) (*table, error) {
 		}
 	}
 	t.columns[h.id].role, t.columns[h.amount].role = ids, amounts // which keep their meanings, as for --skip id=Total
-	stated, mentioned := unitsOfTitles(h.above)
+	stated, mentioned := unitsOfTitles(h.Above)
 	if t.hasColumn(currencyCodes) || t.currency != "" && !sharedSigns[t.currency] {
 		mentioned = nil // they may be those of fees or totals
 	}
@@ -165,11 +167,11 @@ func (t *table) assign(name string, r role) (place int, err error) {
 func (t *table) explain(flag string, rules []string, m meaning) error {
 	for _, rule := range rules {
 		name, value, ok := strings.Cut(rule, "=")
-		if !ok || t.lacks(trim(name)) {
+		if !ok || t.lacks(sheet.Trim(name)) {
 			return fmt.Errorf("%s %q must be COLUMN=VALUE, with a column of the header", flag, rule)
 		}
-		value = strings.ToLower(trim(value))
-		for _, i := range t.places(trim(name)) {
+		value = strings.ToLower(sheet.Trim(value))
+		for _, i := range t.places(sheet.Trim(name)) {
 			c := &t.columns[i]
 			if c.meanings == nil {
 				c.meanings = map[string]meaning{}

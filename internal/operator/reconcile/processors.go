@@ -66,7 +66,7 @@ var processors = []processor{
 // processorOf gives the processor whose report has this header, or one that knows nothing.
 func processorOf(h header) (known processor, with companions) {
 	for _, p := range processors {
-		with, ok := p.amounts[strings.ToLower(h.names[h.amount])]
+		with, ok := p.amounts[strings.ToLower(h.Names[h.amount])]
 		if ok && !slices.ContainsFunc(p.signature, h.lacks) {
 			return p, with
 		}

@@ -143,7 +143,7 @@ func (j *job) checkAccount(ctx context.Context) error {
 	if j.Account == "" {
 		return nil
 	}
-	fields, _, err := j.Client.Find(ctx, j.Account)
+	fields, err := j.Client.FieldsOfAccount(ctx, j.Account)
 	switch {
 	case err != nil:
 		return err

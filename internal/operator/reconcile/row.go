@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"holdout/internal/operator/sheet"
 )
 
 // A payment is one row of the file.
@@ -27,19 +29,19 @@ func (t *table) readRow(cells []string) (p payment, passOver string, err error) 
 		return p, "", err
 	}
 	count := len(cells)
-	cells = append(cells, make([]string, max(0, len(t.names)-count))...)[:len(t.names)]
+	cells = append(cells, make([]string, max(0, len(t.Names)-count))...)[:len(t.Names)]
 	said := make([]meaning, len(cells))
 	for i, c := range t.columns {
-		cells[i] = unguard(cells[i])
+		cells[i] = sheet.Unguard(cells[i])
 		if c.meanings != nil {
 			said[i] = c.meanings[strings.ToLower(cells[i])]
 		}
 	}
 	if i := slices.Index(said, skipped); i >= 0 {
-		return p, fmt.Sprintf("its %q is %.100q", t.names[i], cells[i]), nil
+		return p, fmt.Sprintf("its %q is %.100q", t.Names[i], cells[i]), nil
 	}
 	if i := slices.Index(said, overhead); i >= 0 && (cells[t.id] == "" || cells[t.amount] == "" && (t.debit < 0 || cells[t.debit] == "")) {
-		return p, fmt.Sprintf("its %q is %q, and it names no payment", t.names[i], cells[i]), nil
+		return p, fmt.Sprintf("its %q is %q, and it names no payment", t.Names[i], cells[i]), nil
 	}
 	if count <= max(t.id, t.amount) && t.debit < 0 {
 		return p, "", fmt.Errorf("it has %d cells, and so no id or no amount; remove it if it is a note", count)
@@ -64,10 +66,10 @@ func (t *table) checkExplained(cells []string, lacksCurrency, lacksStatus bool) 
 		alarming := t.columns[i].role == descriptive && (alarmingWords[strings.ToLower(cell)] || currencyCell.MatchString(cell) && currencyNamed(cell) != "" ||
 			lacksCurrency && isMoney(cell) || lacksStatus && mentionsStatus(cell))
 		if t.columns[i].role == unexplained && cell != "" || alarming {
-			if !utf8.ValidString(t.names[i]) {
-				return fmt.Errorf("the name of the column %.100q is not UTF-8; save the file as CSV in UTF-8", t.names[i])
+			if !utf8.ValidString(t.Names[i]) {
+				return fmt.Errorf("the name of the column %.100q is not UTF-8; save the file as CSV in UTF-8", t.Names[i])
 			}
-			unknown = append(unknown, fmt.Sprintf("the column %.100q has %.40q", t.names[i], cell))
+			unknown = append(unknown, fmt.Sprintf("the column %.100q has %.40q", t.Names[i], cell))
 		}
 	}
 	if unknown == nil {
@@ -85,10 +87,10 @@ func (t *table) readAmount(p *payment, cells []string) (err error) {
 			continue
 		}
 		if !currencyCell.MatchString(cell) {
-			return fmt.Errorf("the column %q has %.40q, which is no code or sign of a currency; give --ignore-column if it is not the amount's currency", t.names[i], cell)
+			return fmt.Errorf("the column %q has %.40q, which is no code or sign of a currency; give --ignore-column if it is not the amount's currency", t.Names[i], cell)
 		}
 		if stated, err = oneCurrency(stated, strings.ToUpper(cell)); err != nil {
-			return fmt.Errorf("the column %q: %w; give --ignore-column if it is not the amount's currency, or --ignore-units if the header and the titles give none", t.names[i], err)
+			return fmt.Errorf("the column %q: %w; give --ignore-column if it is not the amount's currency, or --ignore-units if the header and the titles give none", t.Names[i], err)
 		}
 	}
 	if t.wholeUnits && !t.givesDecimals(stated) {
@@ -111,7 +113,7 @@ func (t *table) readAmount(p *payment, cells []string) (err error) {
 	case err != nil || debit == 0:
 		return err
 	case p.amount != 0:
-		return fmt.Errorf("it has amounts in both %q and %q", t.names[t.amount], t.names[t.debit])
+		return fmt.Errorf("it has amounts in both %q and %q", t.Names[t.amount], t.Names[t.debit])
 	case debit < 0 && !t.SignedDebits:
 		return errors.New("its debit is negative, and so could go either way; give --signed-debits if every debit is written so")
 	case debit > 0 && t.SignedDebits:
@@ -134,10 +136,10 @@ func (t *table) readKinds(p *payment, cells []string, said []meaning) error {
 		switch {
 		case m == unknown && t.columns[i].role == kinds:
 			return fmt.Errorf("the column %q has %.100q; give --count %.200q if such a row's amount counts as it is written, --negate if it goes the other way, "+
-				"or --skip if it moved no money, or give --ignore-column if the column says nothing of that", t.names[i], cells[i], t.names[i]+"="+cells[i])
+				"or --skip if it moved no money, or give --ignore-column if the column says nothing of that", t.Names[i], cells[i], t.Names[i]+"="+cells[i])
 		case m == negated && written < 0, m == forward && p.amount < 0, m == backward && p.amount > 0:
 			return fmt.Errorf("the column %q has %q, which contradicts the amount's sign; give --count %.200q if such a row's amount counts as it is written, "+
-				"or --negate if it only lacks its minus, or give --ignore-column if the column says nothing of that", t.names[i], cells[i], t.names[i]+"="+cells[i])
+				"or --negate if it only lacks its minus, or give --ignore-column if the column says nothing of that", t.Names[i], cells[i], t.Names[i]+"="+cells[i])
 		}
 		if m == forward {
 			t.columns[i].settleOn(strings.ToLower(cells[i]))

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"holdout/internal/operator/sheet"
 )
 
 var (
@@ -18,28 +20,20 @@ var (
 
 func hasNumeral(cell string) bool { return strings.ContainsFunc(cell, unicode.IsNumber) }
 
-// filled is the number of cells up to the last that is not empty.
-func filled(cells []string) int {
-	for len(cells) > 0 && trim(cells[len(cells)-1]) == "" {
-		cells = cells[:len(cells)-1]
-	}
-	return len(cells)
-}
-
 // checkWidth refuses a row whose amount may have been cut short or pushed on by a separator that lacks its quotes.
 // The header's width alone does not rule that out, since some programs drop the empty cells at the end of a row.
 func (t *table) checkWidth(cells []string) error {
-	switch named := filled(t.names); {
-	case filled(cells) > named:
-		return fmt.Errorf("it has %d cells, and the header names only %d; a cell with %q in it must be in quotes", len(cells), named, t.separator)
+	switch named := sheet.Filled(t.Names); {
+	case sheet.Filled(cells) > named:
+		return fmt.Errorf("it has %d cells, and the header names only %d; a cell with %q in it must be in quotes", len(cells), named, t.Separator)
 	case !t.mayBeShifted(cells):
 		return nil
-	case len(cells) != len(t.names):
+	case len(cells) != len(t.Names):
 		return fmt.Errorf("it has %d cells, and the header %d, so its amount may go on or stand in a later one; "+
-			"a cell with %q in it must be in quotes, and every row must have the header's cells", len(cells), len(t.names), t.separator)
+			"a cell with %q in it must be in quotes, and every row must have the header's cells", len(cells), len(t.Names), t.Separator)
 	case !t.WholeRows:
 		return fmt.Errorf("a number follows its amount, and may belong to it or be the real amount if a cell with %q in it lacks quotes; "+
-			"give --whole-rows if no row lacks its last cells", t.separator)
+			"give --whole-rows if no row lacks its last cells", t.Separator)
 	}
 	return nil
 }
@@ -51,7 +45,7 @@ func (t *table) mayBeShifted(cells []string) bool {
 	if t.debit >= 0 {
 		first, last = min(first, t.debit), max(last, t.debit)
 	}
-	mayBeAmount := func(cell string) bool { return hasNumeral(cell) && !wholeDate.MatchString(trim(cell)) }
+	mayBeAmount := func(cell string) bool { return hasNumeral(cell) && !wholeDate.MatchString(sheet.Trim(cell)) }
 	if last+1 >= len(cells) || slices.ContainsFunc(t.columns[last+1:], column.isChecked) || !slices.ContainsFunc(cells[last+1:], mayBeAmount) {
 		return false
 	}
@@ -59,9 +53,9 @@ func (t *table) mayBeShifted(cells []string) bool {
 		return true
 	}
 	before := t.columns[first-1]
-	if !before.isChecked() && !(before.dates && wholeDate.MatchString(trim(cells[first-1]))) || last-first > 1 {
+	if !before.isChecked() && !(before.dates && wholeDate.MatchString(sheet.Trim(cells[first-1]))) || last-first > 1 {
 		return true
 	}
-	next, _ := utf8.DecodeRuneInString(trim(cells[last+1]))
-	return t.separator == ',' && unicode.IsNumber(next) && mayBeAmount(cells[last+1]) && hasNumeral(cells[last]) && !endsWithCents.MatchString(cells[last])
+	next, _ := utf8.DecodeRuneInString(sheet.Trim(cells[last+1]))
+	return t.Separator == ',' && unicode.IsNumber(next) && mayBeAmount(cells[last+1]) && hasNumeral(cells[last]) && !endsWithCents.MatchString(cells[last])
 }

@@ -23,11 +23,11 @@ import (
 
 const (
 	layoutPath = "/layout"
-	// logPatience is how long a log has to give its layout. It is no less than any survey of the processes
+	// logTimeout is how long a log has to give its layout. It is no less than any survey of the processes
 	// allows, or a far operator would hear from those of an old file, and take them for all.
-	logPatience = 3 * time.Second
-	// laterPatience is how long Refresh waits for a newer layout, once it has one.
-	laterPatience = 100 * time.Millisecond
+	logTimeout = 3 * time.Second
+	// laterTimeout is how long Refresh waits for a newer layout, once it has one.
+	laterTimeout = 100 * time.Millisecond
 )
 
 // HandleLayout has a process give its encoded layout to a caller whose own is older.
@@ -47,7 +47,7 @@ func HandleLayout(mux *http.ServeMux, live *cluster.Live) {
 // if that layout is of a format that this binary lacks, or if none answers and one
 // denies the login, which would look like a dead cluster.
 func Refresh(ctx context.Context, client *adminrpc.Client) (refreshed *adminrpc.Client, denial error) {
-	ctx, cancel := context.WithTimeout(ctx, logPatience)
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
 	newest, processes, heard := client.Cluster, client.Cluster.Processes(), false
 	answers := make(chan answer, len(processes))
@@ -63,7 +63,7 @@ func Refresh(ctx context.Context, client *adminrpc.Client) (refreshed *adminrpc.
 			heard, denial = true, nil
 		}
 		if a.err == nil && a.fromLog {
-			defer time.AfterFunc(laterPatience, cancel).Stop()
+			defer time.AfterFunc(laterTimeout, cancel).Stop()
 		}
 		if a.newer != nil && a.newer.Version > newest.Version {
 			newest = a.newer
@@ -89,7 +89,7 @@ func Current(ctx context.Context, client *adminrpc.Client) (*cluster.Cluster, er
 }
 
 func newestAtLogs(ctx context.Context, client *adminrpc.Client) (*cluster.Cluster, error) {
-	ctx, cancel := context.WithTimeout(ctx, logPatience)
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
 	layouts := adminrpc.FromAll(client.Cluster.Logs(), func(log cluster.Process) (*cluster.Cluster, error) { return LayoutAt(ctx, client, log) })
 	if len(layouts) == 0 {

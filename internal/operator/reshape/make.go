@@ -15,7 +15,7 @@ import (
 	"holdout/internal/operator/admin"
 )
 
-const changePatience = 15 * time.Second
+const changeTimeout = 15 * time.Second
 
 // Make has the leader make a change, and gives a client with the layout after it.
 //
@@ -31,7 +31,7 @@ func Make(ctx context.Context, client *adminrpc.Client, change planner.Change) (
 		case changed.Layout != nil:
 			next, err := client.Cluster.WithLayout(changed.Layout)
 			return client.For(next), err
-		case err == nil && time.Since(began) <= changePatience:
+		case err == nil && time.Since(began) <= changeTimeout:
 			continue
 		case doubt != "":
 			return settleDoubt(ctx, client, change, doubt, err)
@@ -48,7 +48,7 @@ func order(ctx context.Context, client *adminrpc.Client, change planner.Change) 
 	if err != nil {
 		return logapi.Changed{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, changePatience)
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	changed, err := logapi.ChangeLayout.Call(ctx, client, leader, change)
 	if err != nil && !errors.Is(err, adminrpc.ErrRefused) && !errors.Is(err, adminrpc.ErrDenied) {

@@ -12,17 +12,17 @@ import (
 	"holdout/internal/operator/admin"
 )
 
-// layoutPatience is how long status waits for layouts if no answer names a newer one. Distant logs miss it, so nothing is concluded from their silence.
-const layoutPatience = 600 * time.Millisecond
+// layoutTimeout is how long status waits for layouts if no answer names a newer one. Distant logs miss it, so nothing is concluded from their silence.
+const layoutTimeout = 600 * time.Millisecond
 
-// statusPatience bounds the wait for the layout and the collection that follows it, since status must end within 2 s.
-const statusPatience = 1800 * time.Millisecond
+// statusTimeout bounds the wait for the layout and the collection that follows it, since status must end within 2 s.
+const statusTimeout = 1800 * time.Millisecond
 
 // Status is admin.Collect for a client whose layout may be old. If a log that answers has a newer one, it asks the processes of that.
 func Status(ctx context.Context, client *adminrpc.Client, collect func(context.Context, *adminrpc.Client) admin.Status) (admin.Status, error) {
-	briefly, cancel := context.WithTimeout(ctx, layoutPatience)
+	briefly, cancel := context.WithTimeout(ctx, layoutTimeout)
 	defer cancel()
-	inTime, cancel := context.WithTimeout(ctx, statusPatience)
+	inTime, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	layouts, unanswered := make(chan answer), 0
 	returned := make(chan struct{})
@@ -82,7 +82,7 @@ func Status(ctx context.Context, client *adminrpc.Client, collect func(context.C
 
 // WithLayoutOf gives a client with a log's layout, if that is newer.
 func WithLayoutOf(ctx context.Context, client *adminrpc.Client, log cluster.Process) (*adminrpc.Client, error) {
-	ctx, cancel := context.WithTimeout(ctx, logPatience)
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
 	layout, err := LayoutAt(ctx, client, log)
 	if err != nil {

@@ -11,8 +11,8 @@ import (
 	"holdout/internal/net/adminrpc"
 )
 
-// searchPatience is how long each process has to answer one question of StoresLayout.
-const searchPatience = 3 * time.Second
+// searchTimeout is how long each process has to answer one question of StoresLayout.
+const searchTimeout = 3 * time.Second
 
 // StoresLayout returns the newest layout that a store with data has, or the client's own if none is newer.
 // It is for commands that work without a log that knows the layout, and so cannot use Refresh.
@@ -52,7 +52,7 @@ type heldLayout struct {
 }
 
 func layoutHeldBy(ctx context.Context, client *adminrpc.Client, p cluster.Process) (held heldLayout, err error) {
-	ctx, cancel := context.WithTimeout(ctx, searchPatience)
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 	var encoded []byte
 	if err := client.Get(ctx, p, layoutPath, &encoded); err != nil || encoded == nil {

@@ -40,12 +40,12 @@ func RaiseFormat(ctx context.Context, client *adminrpc.Client, to format.Version
 	return nil
 }
 
-// gatewayPatience is far more than a gateway needs to hear of a raise, unless it is cut off and so serves nothing.
-const gatewayPatience = 3 * time.Second
+// gatewayTimeout is far more than a gateway needs to hear of a raise, unless it is cut off and so serves nothing.
+const gatewayTimeout = 3 * time.Second
 
 // awaitFormat waits until gateways have heard of a format, since they refuse its commands until then.
 func awaitFormat(ctx context.Context, client *adminrpc.Client, gateways []cluster.Process, v format.Version) {
-	ctx, cancel := context.WithTimeout(ctx, gatewayPatience)
+	ctx, cancel := context.WithTimeout(ctx, gatewayTimeout)
 	defer cancel()
 	knows := func(gateway cluster.Process) bool {
 		var status struct{ Running admin.Running }

@@ -19,6 +19,7 @@ import (
 	"holdout/internal/auth/certs"
 	"holdout/internal/auth/users"
 	"holdout/internal/cluster"
+	"holdout/internal/engine/rights"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/textfile"
 )
@@ -62,7 +63,7 @@ func (o Office) Found(c *cluster.Cluster) error {
 	if err := o.Issue(c, c.Processes(), nil, certs.DefaultLife); err != nil {
 		return err
 	}
-	return o.grant(new(users.List), FirstAdmin, users.Admin)
+	return o.grant(new(users.List), FirstAdmin, users.Admin, rights.Rights{})
 }
 
 // Issue gives each process a new key and certificate. It is good for the process's
@@ -104,19 +105,24 @@ func (o Office) authority() (*certs.Authority, error) {
 
 // AddUser makes a user, and writes its secret to its SecretFile.
 func (o Office) AddUser(name string, role users.Role) error {
+	return o.AddUserWithRights(name, role, rights.Rights{})
+}
+
+// AddUserWithRights is AddUser for a user who may have rights.
+func (o Office) AddUserWithRights(name string, role users.Role, r rights.Rights) error {
 	return o.changeUsers(func(list *users.List) error {
 		if list.Find(name).Role != users.Nobody {
 			return fmt.Errorf("there is a user %s already; `holdout user reset` gives it a new secret", name)
 		}
-		return o.grant(list, name, role)
+		return o.grant(list, name, role, r)
 	})
 }
 
 // ResetUser gives a user a new secret.
 func (o Office) ResetUser(name string) error {
 	return o.changeUsers(func(list *users.List) error {
-		if role := list.Find(name).Role; role != users.Nobody {
-			return o.grant(list, name, role)
+		if user := list.Find(name); user.Role != users.Nobody {
+			return o.grant(list, name, user.Role, user.Rights)
 		}
 		return errNoUser(name)
 	})
@@ -160,9 +166,9 @@ func (o Office) changeUsers(change func(*users.List) error) error {
 	return change(list)
 }
 
-func (o Office) grant(list *users.List, name string, role users.Role) error {
+func (o Office) grant(list *users.List, name string, role users.Role, r rights.Rights) error {
 	login := users.NewLogin(name)
-	list, err := list.With(login, role)
+	list, err := list.WithRights(login, role, r)
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,8 @@ type Plan struct {
 	FirstPort, ClientPort int
 	// Backup is what to start from, or nil.
 	Backup *backupfile.Summary
+	// Import makes the cluster an importing one.
+	Import bool
 	// BackupTo is where the new cluster is to keep its own backups, or nil.
 	BackupTo *cluster.Backup
 }
@@ -48,7 +50,7 @@ func (p Plan) Cluster() (*cluster.Cluster, error) {
 	if p.Stores < 1 || p.Stores > cluster.Partitions {
 		return nil, fmt.Errorf("a site can have from 1 to %d stores, not %d", cluster.Partitions, p.Stores)
 	}
-	c := &cluster.Cluster{Name: p.Name, ID: rand.Text(), HashSecret: cluster.NewHashSecret(), Layout: cluster.Layout{Format: format.Newest}, Settings: cluster.DefaultSettings(), Backup: p.BackupTo}
+	c := &cluster.Cluster{Name: p.Name, ID: rand.Text(), HashSecret: cluster.NewHashSecret(), Layout: cluster.Layout{Format: format.Newest}, Settings: cluster.DefaultSettings(), Backup: p.BackupTo, Import: p.Import}
 	if p.Backup != nil {
 		p.Backup.Seed(c)
 	}
@@ -118,7 +120,7 @@ func (p Plan) assignRegions(c *cluster.Cluster) error {
 // ClusterToFound writes the planned cluster's file, or with no plan reads the one that is there.
 func ClusterToFound(path string, plan Plan) (*cluster.Cluster, error) {
 	_, err := os.Lstat(path)
-	switch exists, planned := !errors.Is(err, fs.ErrNotExist), len(plan.Sites)+len(plan.Entries)+len(plan.Witnesses)+len(plan.Regions) > 0 || plan.Backup != nil || plan.BackupTo != nil; {
+	switch exists, planned := !errors.Is(err, fs.ErrNotExist), len(plan.Sites)+len(plan.Entries)+len(plan.Witnesses)+len(plan.Regions) > 0 || plan.Backup != nil || plan.BackupTo != nil || plan.Import; {
 	case exists && planned:
 		return nil, fmt.Errorf("%s exists, and a cluster may depend on it; give another folder", path)
 	case exists:

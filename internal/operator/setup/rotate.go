@@ -94,7 +94,7 @@ func (o Office) lacks(p cluster.Process, has *certs.Status) (files []string, err
 	if certificate, err := o.Keys.Certificate(p); err != nil || has.Certificate != certs.Fingerprint(certificate.Raw) {
 		files = append(files, string(p)+".pem")
 	}
-	if has.Users != certs.Fingerprint(list.Roster()) {
+	if has.Users != certs.Fingerprint(list.WithoutRights().Roster()) || has.AllUsers != "" && has.AllUsers != certs.Fingerprint(list.Roster()) {
 		files = append(files, filepath.Base(o.Keys.UsersFile()))
 	}
 	return files, nil

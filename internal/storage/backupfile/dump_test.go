@@ -13,6 +13,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/format"
 	"holdout/internal/posting"
 )
@@ -160,7 +161,7 @@ func FuzzRead(f *testing.F) {
 	}
 	f.Add(byte(0), fmt.Appendf(nil, `{"format":%d,"at":{"time":1},"tally":{"held":7},"files":[{"bytes":1}]}`, format.First))
 	f.Fuzz(func(_ *testing.T, p byte, data []byte) {
-		var tally engine.Tally
+		var tally schema.Tally
 		Read(bytes.NewReader(data), cluster.KnownSecret, cluster.Partition(p), moment, func(key, value []byte) error { tally.Count(key, value); return nil })
 		new(Manifest).decode(data)
 	})

@@ -16,15 +16,17 @@ import (
 	"errors"
 	"fmt"
 	"hash"
-	"holdout/internal/logpos"
 	"io"
 	"slices"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logclock"
+	"holdout/internal/engine/schema"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
+	"holdout/internal/logpos"
 )
 
 // A file is a row of pairs, and then the SHA-256 of them all:
@@ -53,7 +55,7 @@ type Moment struct {
 func head(p cluster.Partition, at Moment) []byte {
 	b := append(codec.AppendUint(nil, at.Format), byte(p))
 	b = codec.AppendUint(codec.AppendUint(b, at.Term), at.Index)
-	return engine.AppendTimes(b, at.Times)
+	return logclock.AppendTimes(b, at.Times)
 }
 
 // Writer makes the file of one partition.
@@ -115,7 +117,7 @@ func Read(from io.Reader, secret keyhash.Secret, p cluster.Partition, at Moment,
 			return File{}, err
 		case len(key)+len(value) == 0:
 			return r.finish()
-		case !engine.Sound(key, value) || !engine.Lasting(key, value, at.Times) || cluster.PartitionOf(secret, key) != p:
+		case !schema.Sound(key, value) || !schema.Lasting(key, value, at.Times) || cluster.PartitionOf(secret, key) != p:
 			return File{}, fmt.Errorf("it is damaged: what ends at byte %d is no record of partition %d", r.bytes, p)
 		}
 		if err := visit(key, value); err != nil {

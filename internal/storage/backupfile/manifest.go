@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
 	"holdout/internal/storage/datadir"
@@ -47,7 +47,7 @@ func (s Summary) About() Summary { return s }
 // Manifest describes a backup. A folder without one holds no backup.
 type Manifest struct {
 	Summary
-	Tally engine.Tally `json:"tally"`
+	Tally schema.Tally `json:"tally"`
 	// MayLackWrites says that no leader vouched for the copy that was read.
 	MayLackWrites bool `json:"may_lack_writes,omitempty"`
 
@@ -122,7 +122,7 @@ func (b *Backup) Seal() error {
 
 // CheckBalanced checks the one equation that spans partitions. A hold and its payer
 // are seldom in the same, so files of different moments would hardly meet it.
-func CheckBalanced(t *engine.Tally) error {
+func CheckBalanced(t *schema.Tally) error {
 	if t.Held.Cmp(&t.InHolds) != 0 {
 		return fmt.Errorf("the accounts have %v held, and the open holds add up to %v: the copy that was read is wrong; run `holdout scrub`", &t.Held, &t.InHolds)
 	}
@@ -191,7 +191,7 @@ func (b *Backup) Records(ctx context.Context, partitions cluster.PartitionSet, v
 
 // Verify reads every record as a restore would, and names each file that is wrong.
 func (b *Backup) Verify(ctx context.Context) error {
-	var tallies [cluster.Partitions]engine.Tally
+	var tallies [cluster.Partitions]schema.Tally
 	var failures [cluster.Partitions]error
 	var reading errgroup.Group
 	reading.SetLimit(min(runtime.GOMAXPROCS(0), 8))
@@ -208,7 +208,7 @@ func (b *Backup) Verify(ctx context.Context) error {
 		return err
 	}
 	found := b.Manifest
-	found.Tally = engine.Tally{}
+	found.Tally = schema.Tally{}
 	for p := range tallies {
 		found.Tally.Add(&tallies[p])
 	}

@@ -190,9 +190,9 @@ func TestEveryTimeOfAnIdleClusterIsRestored(t *testing.T) {
 	}
 	w.archive(w.archived)
 	for i := first; i < w.Last().Index; i++ {
-		from, to := stampOf(0, 0, w.Entries[i].Times).Millis, stampOf(0, 0, w.Entries[i+1].Times).Millis
+		from, to := newPosition(0, 0, w.Entries[i].Times).Millis, newPosition(0, 0, w.Entries[i+1].Times).Millis
 		for _, millis := range []int64{from, from + 1, (from + to) / 2, to - 1} {
-			w.expectRestore(Stamp{Millis: millis}.String(), i)
+			w.expectRestore(Position{Millis: millis}.String(), i)
 		}
 	}
 }
@@ -207,7 +207,7 @@ func TestNoClocksGiveAMomentThatTheyDidNotShow(t *testing.T) {
 		truth, everWrong := w.sufferClocks(rand.New(rand.NewPCG(seed, 3)), seed%10 != 0)
 		r := w.reader()
 		for index, at := range truth {
-			p, err := r.Resolve(t.Context(), Target{kind: byTime, at: Stamp{Millis: at.UnixMilli()}})
+			p, err := r.Resolve(t.Context(), Target{kind: byTime, at: Position{Millis: at.UnixMilli()}})
 			switch {
 			case err == nil && p.At.Index == index:
 				right++
@@ -215,10 +215,10 @@ func TestNoClocksGiveAMomentThatTheyDidNotShow(t *testing.T) {
 				t.Fatalf("seed %d: with right clocks, the time of position %d gives %+v, %v", seed, index, p, err)
 			case err != nil:
 				refused++
-			case at.Sub(p.Stamp.Time()).Abs() <= longestStep:
+			case at.Sub(p.Position.Time()).Abs() <= longestStep:
 				shownByWrongClocks++
 			default:
-				t.Fatalf("seed %d: %v is the time of position %d, but gives position %d, of %v", seed, at, index, p.At.Index, p.Stamp)
+				t.Fatalf("seed %d: %v is the time of position %d, but gives position %d, of %v", seed, at, index, p.At.Index, p.Position)
 			}
 		}
 	}

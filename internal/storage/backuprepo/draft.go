@@ -132,7 +132,7 @@ func (d *Draft) Commit(ctx context.Context, at backupfile.Moment, mayLackWrites 
 	defer d.mu.Unlock()
 	r := d.repository
 	m := &Manifest{
-		Snapshot: Snapshot{ID: d.ID, Stamp: stampOf(at.Term.Era(), at.Index, at.Times), Leaderless: d.options.Leaderless},
+		Snapshot: Snapshot{ID: d.ID, Position: newPosition(at.Term.Era(), at.Index, at.Times), Leaderless: d.options.Leaderless},
 		At:       at, Keys: r.keys, MayLackWrites: mayLackWrites,
 	}
 	sizes, err := r.inventory(ctx)

@@ -34,13 +34,13 @@ func (r *Repository) prepareEnd(ctx context.Context, name string) error {
 	}
 	_, err := r.bucket.Get(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return r.recordEnd(ctx, name, Stamp{})
+		return r.recordEnd(ctx, name, Position{})
 	}
 	return r.blame(name, err)
 }
 
 // recordEnd tries only once, as for the segment itself.
-func (r *Repository) recordEnd(ctx context.Context, name string, end Stamp) error {
+func (r *Repository) recordEnd(ctx context.Context, name string, end Position) error {
 	text, err := r.encodeDocument(name, fmt.Sprintf("%d-%s", end.Era, end.inName()))
 	if err == nil {
 		err = r.bucket.Put(ctx, name, text)
@@ -51,22 +51,22 @@ func (r *Repository) recordEnd(ctx context.Context, name string, end Stamp) erro
 	return r.blame(name, err)
 }
 
-var endText = regexp.MustCompile(`^(\d+)-` + stampPattern + `$`)
+var endText = regexp.MustCompile(`^(\d+)-` + positionPattern + `$`)
 
-func (r *Repository) readEnd(ctx context.Context, name string) (Stamp, error) {
+func (r *Repository) readEnd(ctx context.Context, name string) (Position, error) {
 	var text string
 	if _, err := r.getDocument(ctx, name, &text); err != nil {
-		return Stamp{}, err
+		return Position{}, err
 	}
 	m := endText.FindStringSubmatch(text)
 	if m == nil {
-		return Stamp{}, r.blame(name, errDamaged)
+		return Position{}, r.blame(name, errDamaged)
 	}
-	return parseStamp(m[1:]), nil
+	return parsePosition(m[1:]), nil
 }
 
 // recordedEnds returns the positions that the archive is known to have reached, in their order, and what is wrong with any record, by its name.
-func (r *Repository) recordedEnds(ctx context.Context) (ends []Stamp, damage map[string]error, err error) {
+func (r *Repository) recordedEnds(ctx context.Context) (ends []Position, damage map[string]error, err error) {
 	objects, err := r.list(ctx, endsDir)
 	if err != nil {
 		return nil, nil, err
@@ -85,7 +85,7 @@ func (r *Repository) recordedEnds(ctx context.Context) (ends []Stamp, damage map
 			ends = append(ends, end)
 		}
 	}
-	slices.SortFunc(ends, Stamp.Compare)
+	slices.SortFunc(ends, Position.Compare)
 	return slices.Compact(ends), damage, nil
 }
 
@@ -109,19 +109,19 @@ func (r *Repository) pruneEnds(ctx context.Context, kept []Segment) error {
 }
 
 // lostEnds finds the recorded ends that no segment reaches. Those up to the oldest snapshot may have been pruned.
-func (r *Repository) lostEnds(c Catalog, ends []Stamp) (lost []error) {
-	var oldest Stamp
+func (r *Repository) lostEnds(c Catalog, ends []Position) (lost []error) {
+	var oldest Position
 	if kept := vouched(c.Snapshots); len(kept) > 0 {
-		oldest = kept[0].Stamp
+		oldest = kept[0].Position
 	}
 	for _, end := range ends {
-		if end.Compare(oldest) > 0 && len(c.segmentsAfter(Stamp{Era: end.Era, Index: end.Index - 1})) == 0 {
+		if end.Compare(oldest) > 0 && len(c.segmentsAfter(Position{Era: end.Era, Index: end.Index - 1})) == 0 {
 			lost = append(lost, r.errorLostEnd(end))
 		}
 	}
 	return lost
 }
 
-func (r *Repository) errorLostEnd(end Stamp) error {
+func (r *Repository) errorLostEnd(end Position) error {
 	return r.blame(segmentsFrom(end.Era, end.Index)+"-*", fmt.Errorf("%w, although the log was archived until %v", errMissing, end))
 }

@@ -19,7 +19,7 @@ type Gap struct {
 
 // Gaps lists the gaps of one era from a position on, and returns the end of that era's archive.
 // It leaves out the entries that neither a segment nor a snapshot since that position leads to.
-func (r *Repository) Gaps(ctx context.Context, from Stamp) (gaps []Gap, end Stamp, err error) {
+func (r *Repository) Gaps(ctx context.Context, from Position) (gaps []Gap, end Position, err error) {
 	var segments []Segment
 	err = r.Segments(ctx, from, func(s Segment) bool {
 		if s.Last.Era == from.Era {

@@ -45,8 +45,8 @@ func (r *Repository) junction(ctx context.Context, at logpos.Position, next Segm
 
 // junctionIn is junction for the first segment of a catalog that extends a snapshot. If none does, nothing contradicts the snapshot.
 func (r *Repository) junctionIn(ctx context.Context, c Catalog, s Snapshot, at logpos.Position) (Segment, logpos.Relation, error) {
-	later := c.segmentsAfter(s.Stamp)
-	i := slices.IndexFunc(later, func(segment Segment) bool { return segment.Extends(s.Stamp) })
+	later := c.segmentsAfter(s.Position)
+	i := slices.IndexFunc(later, func(segment Segment) bool { return segment.Extends(s.Position) })
 	if i < 0 || s.Leaderless {
 		return Segment{}, logpos.Contained, nil
 	}

@@ -47,7 +47,7 @@ func (w *world) buildInFormat7On(stray *Manifest) *Manifest {
 func TestASnapshotThatAnEarlierReleaseBuiltOnALostHistoryIsRefused(t *testing.T) {
 	w, stray := afterOldDisks(t)
 	m := w.buildInFormat7On(stray)
-	for _, until := range []string{"", m.ID, m.Stamp.String()} {
+	for _, until := range []string{"", m.ID, m.Position.String()} {
 		w.expectRefusal(until, m.ID, "old disks", "--unproven")
 	}
 	w.acceptsUnproven = true
@@ -138,13 +138,13 @@ func TestTheMomentsBeforeTheFirstSnapshotOfFormat8AreUnproven(t *testing.T) {
 	must(t, err)
 	verified, err := w.keyless(w.bucket).Verify(t.Context(), false)
 	must(t, err)
-	want := []Span{{From: old.Stamp, To: first.Stamp, Restorable: true, Unproven: true}, {From: first.Stamp, To: end, Restorable: true}}
+	want := []Span{{From: old.Position, To: first.Position, Restorable: true, Unproven: true}, {From: first.Position, To: end, Restorable: true}}
 	for _, c := range []Catalog{listed, verified.Catalog} {
 		if !slices.Equal(c.Timeline(), want) || !c.Unproven(old.Snapshot) || c.Unproven(first.Snapshot) {
 			t.Errorf("the timeline is %+v", c.Timeline())
 		}
 	}
-	w.expectRestore(first.Stamp.String(), first.Index)
+	w.expectRestore(first.Position.String(), first.Index)
 	w.expectRestore("", end.Index)
 	w.expectRefusal(between.String(), "--unproven")
 	w.expectRefusal(fmt.Sprint(old.ID, "-", end.Index), "--unproven")

@@ -12,7 +12,7 @@ import (
 	"slices"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
@@ -27,7 +27,7 @@ const (
 // A Snapshot is the state at one position, as the name of its manifest describes it.
 type Snapshot struct {
 	ID string
-	Stamp
+	Position
 	// Leaderless means that the stores were read as they stood. They may have been joined from
 	// several positions, so neither the log nor a later snapshot is ever applied on top of it.
 	Leaderless bool
@@ -49,7 +49,7 @@ func (s Snapshot) name() string {
 	return fmt.Sprintf("%s%012d/%s-%s%s.json", dir, s.Era, s.inName(), s.ID, kind)
 }
 
-var snapshotName = regexp.MustCompile(`^\w+/(\d+)/` + stampPattern + `-` + idPattern + `(-leaderless)?\.json$`)
+var snapshotName = regexp.MustCompile(`^\w+/(\d+)/` + positionPattern + `-` + idPattern + `(-leaderless)?\.json$`)
 
 // HasSnapshots reports whether a local directory has the snapshots of a repository, even if it has lost its repository.json.
 func HasSnapshots(dir string) bool {
@@ -64,21 +64,21 @@ func (r *Repository) Snapshots(ctx context.Context) ([]Snapshot, error) {
 
 func (r *Repository) allManifests(ctx context.Context, dir string) (all []Snapshot, err error) {
 	err = persist(ctx, func() error {
-		all, err = r.listManifests(ctx, dir, Stamp{})
+		all, err = r.listManifests(ctx, dir, Position{})
 		return err
 	})
 	return all, err
 }
 
 // SnapshotsFrom lists the snapshots at or after a position, oldest first.
-func (r *Repository) SnapshotsFrom(ctx context.Context, from Stamp) ([]Snapshot, error) {
+func (r *Repository) SnapshotsFrom(ctx context.Context, from Position) ([]Snapshot, error) {
 	return r.listManifests(ctx, snapshotsDir, from)
 }
 
-func (r *Repository) listManifests(ctx context.Context, dir string, from Stamp) (all []Snapshot, err error) {
+func (r *Repository) listManifests(ctx context.Context, dir string, from Position) (all []Snapshot, err error) {
 	err = r.bucket.List(ctx, dir, fmt.Sprintf("%s%012d/%016d", dir, from.Era, from.Index), func(o objstore.Object) bool {
 		if m := snapshotName.FindStringSubmatch(o.Name); m != nil {
-			if s := (Snapshot{ID: m[6], Stamp: parseStamp(m[1:]), Leaderless: m[7] != "", provisional: dir == provisionalDir}); s.name() == o.Name || s.receiptName() == o.Name {
+			if s := (Snapshot{ID: m[6], Position: parsePosition(m[1:]), Leaderless: m[7] != "", provisional: dir == provisionalDir}); s.name() == o.Name || s.receiptName() == o.Name {
 				if s.Leaderless {
 					s.writtenMillis = o.Modified.UnixMilli()
 				}
@@ -99,7 +99,7 @@ type Manifest struct {
 	Parts         [cluster.Partitions]Part `json:"parts"`
 
 	// Tally counts the accounts, open holds and keys, and their money. It is kept under seal, so it is zero until unsealTally.
-	Tally engine.Tally `json:"-"`
+	Tally schema.Tally `json:"-"`
 
 	checksum string
 	sealed   []byte

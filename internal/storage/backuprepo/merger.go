@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/keyhash"
 	"holdout/internal/storage/backupfile"
 )
@@ -80,7 +81,7 @@ func newMerger(secret keyhash.Secret, maxBytes int, visit backupfile.Visitor) *m
 func (m *merger) emit(key, value []byte) error {
 	if key[0] == engine.NamespaceID && value == nil {
 		delete(m.openHolds, m.secret.WideHash(key))
-	} else if key[0] == engine.NamespaceID && engine.ForgetAt(value) == 0 {
+	} else if key[0] == engine.NamespaceID && schema.ForgetAt(value) == 0 {
 		m.openHolds[m.secret.WideHash(key)] = struct{}{}
 	}
 	return m.visit(key, value)

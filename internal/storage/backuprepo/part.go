@@ -9,6 +9,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/logpos"
 	"holdout/internal/posting/stored"
 	"holdout/internal/storage/backupfile"
@@ -41,6 +42,8 @@ type Layer struct {
 	Lapses engine.Uptime `json:"lapses,omitempty"`
 	// Postings is empty unless the layer has only blocks of postings. See postinglayers.go.
 	Postings PostingRun `json:"postings,omitzero"`
+	// Trail says that it has only entries of the trail. See trail.go.
+	Trail bool `json:"trail,omitempty"`
 }
 
 // A Base is a partition as an earlier snapshot or attempt saved it, for the next to build on.
@@ -71,7 +74,7 @@ type origin struct {
 func originOf(key, value []byte) origin {
 	switch key[0] {
 	case engine.NamespaceID:
-		return origin{lapses: engine.ForgetAt(value)}
+		return origin{lapses: schema.ForgetAt(value)}
 	case stored.BlockNamespace:
 		block, _ := stored.ParseBlock(key, value)
 		return origin{block.First, engine.Uptime(block.Lapses)}
@@ -223,7 +226,7 @@ func (r *Repository) getPiece(ctx context.Context, p piece) ([]byte, error) {
 	secret := *r.secret.Load()
 	for in := codec.NewReader(payload); in.Len() > 0; {
 		key, value := in.Bytes(), in.Bytes()
-		if in.Err() != nil || len(key) == 0 || !engine.Sound(key, value) || cluster.PartitionOf(secret, key) != p.partition {
+		if in.Err() != nil || len(key) == 0 || !schema.Sound(key, value) || cluster.PartitionOf(secret, key) != p.partition {
 			return nil, r.blame(p.name, fmt.Errorf("it has something that is no record of partition %d", p.partition))
 		}
 	}
@@ -258,7 +261,7 @@ func (r *Repository) readPieces(ctx context.Context, pieces []piece, at engine.T
 					continue
 				}
 			}
-			if !engine.Lasting(key, value, at) {
+			if !schema.Lasting(key, value, at) {
 				continue
 			}
 			if err := visit(key, value); err != nil {

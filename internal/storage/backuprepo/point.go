@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/posting"
@@ -18,7 +19,7 @@ import (
 // A Target says which moment to restore. The zero Target is the newest.
 type Target struct {
 	kind     targetKind
-	at       Stamp // of which only the field that goes with the kind is set
+	at       Position // of which only the field that goes with the kind is set
 	snapshot string
 	// Unproven accepts a snapshot of format 7. The flag --unproven says why it is off.
 	Unproven bool
@@ -41,13 +42,13 @@ func ParseTarget(text string) (Target, error) {
 		return Target{}, nil
 	}
 	if m := pointID.FindStringSubmatch(text); m != nil {
-		return Target{kind: byID, snapshot: m[1], at: Stamp{Index: logpos.Index(number(m[2]))}}, nil
+		return Target{kind: byID, snapshot: m[1], at: Position{Index: logpos.Index(number(m[2]))}}, nil
 	}
 	if t, err := time.Parse(time.RFC3339Nano, text); err == nil {
-		return Target{kind: byTime, at: Stamp{Millis: t.UnixMilli()}}, nil
+		return Target{kind: byTime, at: Position{Millis: t.UnixMilli()}}, nil
 	}
 	if cursor, ok := posting.ParseCursor([]byte(text), 0); ok && strings.Contains(text, "-") {
-		return Target{kind: byCursor, at: Stamp{Cursor: cursor}}, nil
+		return Target{kind: byCursor, at: Position{Cursor: cursor}}, nil
 	}
 	return Target{}, fmt.Errorf("%.64q is no time with a zone such as 2027-01-08T14:30:05Z, no cursor such as 1799418605000-42, and no id of a snapshot", text)
 }
@@ -56,9 +57,9 @@ func ParseTarget(text string) (Target, error) {
 type Point struct {
 	// Summary is what a new cluster takes from the point. Its ID is a Target that leads to the same point again.
 	backupfile.Summary
-	Stamp Stamp
+	Position Position
 	// Rounded says that the cursor that was asked for lies within an entry of the log. An entry
-	// is applied as a whole, so the point is just before it, and Stamp has an earlier cursor.
+	// is applied as a whole, so the point is just before it, and Position has an earlier cursor.
 	Rounded bool
 
 	repository *Repository
@@ -76,13 +77,13 @@ type link struct {
 type chain struct {
 	snapshot Snapshot
 	links    []link
-	reach    Stamp
-	beyond   *Stamp // the end of the last segment that was seen and does not connect
+	reach    Position
+	beyond   *Position // the end of the last segment that was seen and does not connect
 }
 
 // follow builds a chain until enough holds of its end, or as far as it goes.
-func (r *Repository) follow(ctx context.Context, from Snapshot, enough func(Stamp) bool) (chain, error) {
-	c := chain{snapshot: from, reach: from.Stamp}
+func (r *Repository) follow(ctx context.Context, from Snapshot, enough func(Position) bool) (chain, error) {
+	c := chain{snapshot: from, reach: from.Position}
 	if enough(c.reach) {
 		return c, nil
 	}
@@ -128,7 +129,7 @@ func (r *Repository) findPoint(ctx context.Context, t Target) (*Point, error) {
 const seeList = "`holdout backup list` shows what can be restored"
 
 // followLast passes over any snapshot that is of another history than the log after it, as long as an earlier one is left.
-func (r *Repository) followLast(ctx context.Context, snapshots []Snapshot, enough func(Stamp) bool) (chain, error) {
+func (r *Repository) followLast(ctx context.Context, snapshots []Snapshot, enough func(Position) bool) (chain, error) {
 	for i := len(snapshots) - 1; ; i-- {
 		c, err := r.follow(ctx, snapshots[i], enough)
 		if err != nil || i == 0 {
@@ -141,7 +142,7 @@ func (r *Repository) followLast(ctx context.Context, snapshots []Snapshot, enoug
 }
 
 // furthestChain follows the last of some snapshots. If that is leaderless, the archive may lead further from the last that is not.
-func (r *Repository) furthestChain(ctx context.Context, snapshots []Snapshot, enough func(Stamp) bool) (chain, error) {
+func (r *Repository) furthestChain(ctx context.Context, snapshots []Snapshot, enough func(Position) bool) (chain, error) {
 	c, err := r.followLast(ctx, snapshots, enough)
 	if others := vouched(snapshots); err == nil && c.snapshot.Leaderless && len(others) > 0 {
 		if other, err := r.followLast(ctx, others, enough); err != nil || other.reach.Compare(c.reach) >= 0 {
@@ -156,14 +157,14 @@ func (r *Repository) resolveNewest(ctx context.Context, snapshots []Snapshot) (*
 	if err != nil {
 		return nil, err
 	}
-	c, err := r.furthestChain(ctx, snapshots, func(Stamp) bool { return false })
+	c, err := r.furthestChain(ctx, snapshots, func(Position) bool { return false })
 	if err != nil {
 		return nil, err
 	} else if c.beyond != nil {
 		return nil, fmt.Errorf("the log in %s goes on until %v, but it has a gap, or a forced recovery, after %v (%s), and no snapshot follows that. "+
 			"To give up all later writes, add --until %[3]v", r, *c.beyond, c.reach, segmentsFrom(c.reach.Era, c.reach.Index))
 	}
-	p, err := r.cut(ctx, c, func(Stamp, []byte) bool { return true })
+	p, err := r.cut(ctx, c, func(Position, []byte) bool { return true })
 	if err != nil {
 		return nil, err
 	}
@@ -194,13 +195,13 @@ func (r *Repository) resolveID(ctx context.Context, snapshots []Snapshot, id str
 	if i < 0 {
 		return nil, fmt.Errorf("%s has no snapshot %s; %s", r, id, seeList)
 	}
-	c, err := r.follow(ctx, snapshots[i], func(reach Stamp) bool { return reach.Index >= index })
+	c, err := r.follow(ctx, snapshots[i], func(reach Position) bool { return reach.Index >= index })
 	if err != nil {
 		return nil, err
 	} else if c.reach.Index < index || index != 0 && index < c.snapshot.Index {
 		return nil, fmt.Errorf("the log in %s does not lead from snapshot %s to position %d: it ends, or has a gap, after %s; %s", r, id, index, segmentsFrom(c.reach.Era, c.reach.Index), seeList)
 	}
-	return r.cut(ctx, c, func(at Stamp, _ []byte) bool { return at.Index <= index })
+	return r.cut(ctx, c, func(at Position, _ []byte) bool { return at.Index <= index })
 }
 
 // resolveCursor looks in every era, since a forced recovery uses the numbers of postings again. The cursor's time tells them apart.
@@ -211,14 +212,14 @@ func (r *Repository) resolveCursor(ctx context.Context, snapshots []Snapshot, cu
 			continue
 		}
 		tried[s.Era] = true
-		c, err := r.followLast(ctx, starts[:i+1], func(reach Stamp) bool { return reach.Cursor.Number >= cursor.Number })
+		c, err := r.followLast(ctx, starts[:i+1], func(reach Position) bool { return reach.Cursor.Number >= cursor.Number })
 		if err != nil {
 			return nil, err
 		} else if c.reach.Cursor.Number < cursor.Number {
 			continue
 		}
 		passed, found := false, false
-		p, err := r.cut(ctx, c, func(at Stamp, entry []byte) bool {
+		p, err := r.cut(ctx, c, func(at Position, entry []byte) bool {
 			if passed || at.Cursor.Number < cursor.Number {
 				return !passed
 			}
@@ -228,19 +229,19 @@ func (r *Repository) resolveCursor(ctx context.Context, snapshots []Snapshot, cu
 		if err != nil {
 			return nil, err
 		} else if found {
-			p.Rounded = p.Stamp.Cursor != cursor
+			p.Rounded = p.Position.Cursor != cursor
 			return p, nil
 		}
 	}
 	if i := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.Cursor == cursor }); i >= 0 {
 		return nil, fmt.Errorf("the moment of the cursor %v is in a gap of %s, or before its oldest snapshot. The snapshot of %v ends with the same posting, "+
-			"but may have later writes that made no posting, such as those to keys. To restore that, give --until %s", cursor, r, snapshots[i].Stamp, snapshots[i].ID)
+			"but may have later writes that made no posting, such as those to keys. To restore that, give --until %s", cursor, r, snapshots[i].Position, snapshots[i].ID)
 	}
 	return nil, fmt.Errorf("no posting that can be restored from %s has the cursor %v; %s", r, cursor, seeList)
 }
 
 func hasPosting(entry []byte, cursor posting.Cursor) bool {
-	e, _ := engine.DecodeEntry(entry) // one that cannot be decoded has none
+	e, _ := logentry.DecodeEntry(entry) // one that cannot be decoded has none
 	return slices.ContainsFunc(e.Effects, func(effect engine.Effect) bool {
 		var d posting.Decoder
 		_, isBlock := posting.ParseKey(effect.Key)
@@ -249,7 +250,7 @@ func hasPosting(entry []byte, cursor posting.Cursor) bool {
 }
 
 // cut returns the point before the first entry of the chain's last link that is not wanted. All earlier links are taken whole.
-func (r *Repository) cut(ctx context.Context, c chain, wanted func(at Stamp, entry []byte) bool) (*Point, error) {
+func (r *Repository) cut(ctx context.Context, c chain, wanted func(at Position, entry []byte) bool) (*Point, error) {
 	m, err := r.manifest(ctx, c.snapshot)
 	if err == nil {
 		err = r.unsealTally(m)
@@ -264,10 +265,10 @@ func (r *Repository) cut(ctx context.Context, c chain, wanted func(at Stamp, ent
 			return nil, err
 		}
 		if last.through = at.Index; at == m.At {
-			links, wanted = links[:len(links)-1], func(Stamp, []byte) bool { return true }
+			links, wanted = links[:len(links)-1], func(Position, []byte) bool { return true }
 		}
 	}
-	p := &Point{Stamp: stampOf(m.Era, at.Index, at.Times), repository: r, snapshot: m, links: links}
+	p := &Point{Position: newPosition(m.Era, at.Index, at.Times), repository: r, snapshot: m, links: links}
 	p.Summary = backupfile.Summary{Format: at.Format, ID: m.ID, Cluster: r.Cluster, ClusterID: r.ClusterID, HashSecret: *r.secret.Load(), At: at}
 	if len(links) > 0 {
 		p.ID = fmt.Sprintf("%s-%d", m.ID, at.Index)
@@ -276,7 +277,7 @@ func (r *Repository) cut(ctx context.Context, c chain, wanted func(at Stamp, ent
 }
 
 // lastWanted advances a moment through the entries of a link, for as long as they are wanted.
-func (r *Repository) lastWanted(ctx context.Context, l link, at backupfile.Moment, wanted func(Stamp, []byte) bool) (backupfile.Moment, error) {
+func (r *Repository) lastWanted(ctx context.Context, l link, at backupfile.Moment, wanted func(Position, []byte) bool) (backupfile.Moment, error) {
 	run, err := r.readSegment(ctx, l.Segment)
 	if err != nil {
 		return at, err
@@ -285,8 +286,8 @@ func (r *Repository) lastWanted(ctx context.Context, l link, at backupfile.Momen
 		if len(e.Data) == 0 {
 			continue
 		}
-		header, err := engine.DecodeEntryHeader(e.Data)
-		if err != nil || !wanted(stampOf(l.Last.Era, e.Index, header.Times), e.Data) {
+		header, err := logentry.DecodeEntryHeader(e.Data)
+		if err != nil || !wanted(newPosition(l.Last.Era, e.Index, header.Times), e.Data) {
 			return at, r.blame(l.name(), err)
 		}
 		at = backupfile.Moment{Format: max(at.Format, header.Format), Term: e.Term, Index: e.Index, Mark: e.Mark, Times: header.Times, Writes: header.Writes}

@@ -95,7 +95,7 @@ func spareLayers(layers []Layer) int {
 	return len(layers) - len(stripes)
 }
 
-// A postingList has the layers in which a snapshot keeps its postings.
+// A postingList has the layers in which a snapshot keeps its postings and its trail.
 type postingList struct {
 	At     backupfile.Moment `json:"at"`
 	Layers []placedLayer     `json:"layers"`
@@ -110,7 +110,9 @@ type placedLayer struct {
 
 func (l placedLayer) part() Part { return Part{History: []Layer{l.Layer}} }
 
-func (l *postingList) stamp() Stamp { return stampOf(l.At.Term.Era(), l.At.Index, l.At.Times) }
+func (l *postingList) position() Position {
+	return newPosition(l.At.Term.Era(), l.At.Index, l.At.Times)
+}
 
 func (m *Manifest) postingList() *postingList {
 	list := &postingList{At: m.At}
@@ -120,7 +122,7 @@ func (m *Manifest) postingList() *postingList {
 		}
 	}
 	list.Layers = slices.DeleteFunc(list.Layers, func(l placedLayer) bool {
-		return m.At.Postings == 0 || m.At.Format >= format.Fifth && hasNoRun(l.Layer)
+		return !l.Trail && (m.At.Postings == 0 || m.At.Format >= format.Fifth && hasNoRun(l.Layer))
 	})
 	return list
 }

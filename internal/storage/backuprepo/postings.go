@@ -32,8 +32,9 @@ type Postings struct {
 	repository   *Repository
 	sources      []source      // oldest first
 	closedUntil  uint64        // see engine.Times.ClosedUntil
-	beyond       *Stamp        // see chain
+	beyond       *Position     // see chain
 	unreadLayers []placedLayer // those behind Unread that only a list has
+	keptTrail    []placedLayer // the layers of the trail that only a list has
 }
 
 // A Hole is some postings that a repository lacks.
@@ -46,7 +47,7 @@ type Hole struct {
 // A source has a run of postings, in some objects of a layer or in a link of the log.
 type source struct {
 	PostingRun
-	of     Stamp        // the latest snapshot that has it, or the end of the link
+	of     Position     // the latest snapshot that has it, or the end of the link
 	layer  *placedLayer // only if a list has it, and no snapshot
 	pieces []piece
 	link   *link
@@ -81,7 +82,7 @@ func (r *Repository) Postings(ctx context.Context, o PostingsOptions) (*Postings
 	if o.note == nil {
 		o.note = func(err error) error { return err }
 	}
-	top, err := r.furthestChain(ctx, snapshots, func(Stamp) bool { return false })
+	top, err := r.furthestChain(ctx, snapshots, func(Position) bool { return false })
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +90,7 @@ func (r *Repository) Postings(ctx context.Context, o PostingsOptions) (*Postings
 	gaps, err := s.readLists(ctx, snapshots, top.snapshot)
 	if err == nil && o.Read {
 		var end *Point
-		if end, err = r.cut(ctx, top, func(Stamp, []byte) bool { return true }); err == nil {
+		if end, err = r.cut(ctx, top, func(Position, []byte) bool { return true }); err == nil {
 			s.closedUntil, s.Format = end.At.ClosedUntil(), end.Format
 		}
 		err = o.note(err)
@@ -137,7 +138,7 @@ func (s *search) readLists(ctx context.Context, snapshots []Snapshot, top Snapsh
 			if seen[l.ID] = true; hasNoRun(l.Layer) {
 				continue
 			}
-			found := source{PostingRun: l.Postings, of: o.list.stamp(), pieces: l.part().pieces(l.Partition)}
+			found := source{PostingRun: l.Postings, of: o.list.position(), pieces: l.part().pieces(l.Partition)}
 			if o.list.outlives {
 				found.layer = &l
 			}
@@ -195,14 +196,18 @@ func (s *search) addOlderLayers(ctx context.Context) error {
 	var objects []source
 	for _, list := range s.lists {
 		for _, l := range list.Layers {
-			if last := list.At.LastPosting(); hasNoRun(l.Layer) && (!s.PostingsOptions.Read || last.Time < s.Since) {
+			if l.Trail && list.outlives {
+				s.keptTrail = append(s.keptTrail, l)
+			} else if l.Trail {
+				continue
+			} else if last := list.At.LastPosting(); hasNoRun(l.Layer) && (!s.PostingsOptions.Read || last.Time < s.Since) {
 				s.Unread = slices.MaxFunc([]posting.Cursor{s.Unread, last}, posting.Cursor.Compare)
 				if list.outlives {
 					s.unreadLayers = append(s.unreadLayers, l)
 				}
 			} else if hasNoRun(l.Layer) {
 				for _, p := range l.part().pieces(l.Partition) {
-					objects = append(objects, source{of: list.stamp(), pieces: []piece{p}})
+					objects = append(objects, source{of: list.position(), pieces: []piece{p}})
 				}
 			}
 		}
@@ -285,7 +290,7 @@ func (s *search) sourceOf(ctx context.Context, last posting.Cursor, covering []s
 func (s *search) sourceBehindHole(ctx context.Context, missing posting.Cursor) (best source, err error) {
 	forks := map[uint64]uint64{} // by era: the first number that it has used again
 	for _, list := range s.lists {
-		forks[list.stamp().Era] = list.At.LastFork
+		forks[list.position().Era] = list.At.LastFork
 	}
 	var bestEnd uint64
 	for _, c := range s.found {
@@ -312,7 +317,7 @@ func (s *search) sourceBehindHole(ctx context.Context, missing posting.Cursor) (
 func (s *search) holeBetween(kept, missing posting.Cursor) Hole {
 	h := Hole{First: kept.Number + 1, Last: missing.Number, From: kept.Time, Through: missing.Time}
 	for _, list := range s.lists {
-		if at := list.stamp(); at.Cursor == kept && uint64(at.Millis) <= missing.Time {
+		if at := list.position(); at.Cursor == kept && uint64(at.Millis) <= missing.Time {
 			h.From = max(h.From, uint64(at.Millis))
 		}
 	}

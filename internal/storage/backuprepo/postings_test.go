@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/format"
 	"holdout/internal/lab/backuptest"
 	"holdout/internal/lab/simtest"
@@ -26,7 +27,7 @@ func describe(p *posting.Posting) string {
 func (w *world) feed() []string {
 	all := []string{""}
 	for _, archived := range w.Entries {
-		e, _ := engine.DecodeExplicit(archived.Data)
+		e, _ := logentry.DecodeExplicit(archived.Data)
 		for _, block := range e.OwnPostings().Blocks {
 			var d posting.Decoder
 			for d.Reset(block); d.Next(); {

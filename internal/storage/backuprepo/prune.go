@@ -93,7 +93,7 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 		}
 	}
 	for i, s := range catalog.Segments {
-		if k.sound && s.Last.Compare(k.oldest.Stamp) < 0 && i < len(catalog.Segments)-1 { // the last one tells the archivers where to go on
+		if k.sound && s.Last.Compare(k.oldest.Position) < 0 && i < len(catalog.Segments)-1 { // the last one tells the archivers where to go on
 			unneeded, done.Bytes = append(unneeded, s.name()), done.Bytes+s.Bytes
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"holdout/internal/codec"
-	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/format"
 	"holdout/internal/posting"
 	"holdout/internal/posting/stored"
@@ -53,7 +53,7 @@ func (r *Repository) blocksOf(ctx context.Context, o postingObject) (blocks [][]
 	}
 	for _, archived := range run.between(o.link.from, o.link.through) {
 		if len(archived.Data) > 0 {
-			e, err := engine.DecodeExplicit(archived.Data)
+			e, err := logentry.DecodeExplicit(archived.Data)
 			if err != nil {
 				return nil, r.blame(o.name(), err)
 			}
@@ -186,7 +186,7 @@ func (p *Postings) CheckFormat() error {
 }
 
 // timeOf gives Unix milliseconds as --from and --until take them.
-func timeOf(millis uint64) string { return Stamp{Millis: int64(millis)}.String() }
+func timeOf(millis uint64) string { return Position{Millis: int64(millis)}.String() }
 
 func (h Hole) String() string {
 	lack := "has a hole, and lacks"
@@ -272,6 +272,9 @@ func (v *verifier) checkKeptPostings(ctx context.Context, sizes inventory, read 
 		if err := note(v.checkPresent(sizes, l.Partition, l.part())); err != nil {
 			return err
 		}
+	}
+	if err := v.checkKeptTrail(ctx, sizes, found.keptTrail, read); err != nil {
+		return err
 	}
 	kept := slices.DeleteFunc(slices.Clone(found.sources), func(s source) bool { return s.layer == nil })
 	step := v.counter(len(kept))

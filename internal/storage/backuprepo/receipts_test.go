@@ -32,8 +32,8 @@ func TestARestoreDoesNotSettleForTheSnapshotBeforeALostOne(t *testing.T) {
 	w.churn(5)
 	newest := w.snapshot(DraftOptions{})
 	must(t, w.bucket.Delete(t.Context(), newest.name()))
-	w.expectRefusal("", newest.name(), "--until "+older.Stamp.String())
-	w.expectRestore(older.Stamp.String(), older.Index)
+	w.expectRefusal("", newest.name(), "--until "+older.Position.String())
+	w.expectRestore(older.Position.String(), older.Index)
 }
 
 func TestNoManifestSeemsLostBesideABackupAndAPrune(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
+	"holdout/internal/engine/schema"
 	"holdout/internal/logpos"
 	"holdout/internal/posting"
 	"holdout/internal/posting/stored"
@@ -67,7 +69,7 @@ func (r *Repository) readLink(ctx context.Context, l link, partitions cluster.Pa
 			return
 		}
 		unchanging := value != nil && originOf(key, value).lapses != 0
-		if value != nil && !engine.Lasting(key, value, at) {
+		if value != nil && !schema.Lasting(key, value, at) {
 			value = nil
 		}
 		if !unchanging {
@@ -85,7 +87,7 @@ func (r *Repository) readLink(ctx context.Context, l link, partitions cluster.Pa
 		if len(archived.Data) == 0 {
 			continue
 		}
-		e, err := engine.DecodeEntry(archived.Data)
+		e, err := logentry.DecodeEntry(archived.Data)
 		for i := 0; err == nil && i < len(e.Effects); i++ {
 			if _, isBlock := posting.ParseKey(e.Effects[i].Key); isBlock {
 				err = stored.Records(e.Effects[i].Value, time.Duration(e.Uptime), secret.Hash, add)

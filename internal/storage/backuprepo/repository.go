@@ -3,18 +3,18 @@
 //
 // A repository belongs to one cluster. Its objects are:
 //
-//	repository.json            which cluster that is, and whether the objects are encrypted
-//	snapshots/STAMP-ID.json    the manifest of a snapshot, which lists the layers of each partition (manifest.go)
-//	receipts/STAMP-ID.json     shows the loss of that manifest (receipts.go)
-//	receipts/complete          says that no snapshot lacks both
-//	data/PARTITION/LAYER-N     a layer's records (part.go); beside them their fingerprints, and which of them still count
-//	postings/UPTIME-ID.json    the layers of postings that outlive a snapshot (keptpostings.go)
-//	postings/keep.json         for how long they do; this and those have receipts too
-//	log/ERA/SHARD/STAMP-...    a segment: some consecutive entries of the released log (segment.go)
-//	ends/SITE[.ERA].json       where the last segment of that site and era ends (ends.go)
-//	pending/ID/...             a snapshot that is being made, and the partitions that it has finished (pending.go)
-//	pending/probe              written by CheckWritable
-//	provisional/STAMP-ID.json  a copy of a manifest, during its commit
+//	repository.json               which cluster that is, and whether the objects are encrypted
+//	snapshots/POSITION-ID.json    the manifest of a snapshot, which lists the layers of each partition (manifest.go)
+//	receipts/POSITION-ID.json     shows the loss of that manifest (receipts.go)
+//	receipts/complete             says that no snapshot lacks both
+//	data/PARTITION/LAYER-N        a layer's records (part.go); beside them their fingerprints, and which of them still count
+//	postings/UPTIME-ID.json       the layers of postings that outlive a snapshot (keptpostings.go)
+//	postings/keep.json            for how long they do; this and those have receipts too
+//	log/ERA/SHARD/POSITION-...    a segment: some consecutive entries of the released log (segment.go)
+//	ends/SITE[.ERA].json          where the last segment of that site and era ends (ends.go)
+//	pending/ID/...                a snapshot that is being made, and the partitions that it has finished (pending.go)
+//	pending/probe                 written by CheckWritable
+//	provisional/POSITION-ID.json  a copy of a manifest, during its commit
 //
 // Invariant: a manifest is written after all that it lists, and deleted before any of it. So whatever
 // is interrupted, each snapshot that can be listed can be restored. Only the objects under pending/, ends/ and postings/ are ever replaced.

@@ -50,7 +50,7 @@ func TestEveryMomentIsRestoredExactly(t *testing.T) {
 		case i%2 == 0:
 			w.expectRestore(w.expectRestore(w.timeAt(i), i).ID, i)
 		default:
-			w.expectRestore(stampOf(0, i, e.Times).Time().Add(-time.Millisecond).Format(time.RFC3339Nano), before)
+			w.expectRestore(newPosition(0, i, e.Times).Time().Add(-time.Millisecond).Format(time.RFC3339Nano), before)
 			w.expectRestore(fmt.Sprint(snapshots[0].ID, "-", i), i) // by the log alone, for longer than ids are kept
 		}
 		before = i

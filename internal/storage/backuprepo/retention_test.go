@@ -204,7 +204,7 @@ func TestASnapshotOfALostHistoryReplacesNothing(t *testing.T) {
 
 		must(t, kept.bucket.Delete(t.Context(), first.name()))
 		catalog, err := kept.reader().Catalog(t.Context())
-		if spans := catalog.Timeline(); err != nil || spans[0].To != stray.Stamp {
+		if spans := catalog.Timeline(); err != nil || spans[0].To != stray.Position {
 			t.Errorf("with only the stray snapshot left, the timeline is %+v, %v", spans, err)
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"holdout/internal/codec"
-	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/objstore"
 )
@@ -24,7 +24,7 @@ const (
 // Segments may overlap, because two sites may archive at once. Released entries are the same at every site, so either will do.
 type Segment struct {
 	After logpos.Index // the index before its first entry
-	Last  Stamp
+	Last  Position
 	Mark  logpos.Mark // of the last entry
 	// Fresh means that its writer knew of no segment that reaches After, as at the start of the archive or after a gap.
 	// Before any other segment there was one, so a hole there is an object that has been lost.
@@ -47,22 +47,22 @@ func (s Segment) name() string {
 	return fmt.Sprintf("%s%012d/%011d/%s-%x-%s-%d-%s", logDir, s.Last.Era, s.Last.Index/shardEntries, s.Last.inName(), uint64(s.Mark), relation, s.After, s.Site)
 }
 
-var segmentName = regexp.MustCompile(`^` + logDir + `(\d+)/\d+/` + stampPattern + `-([0-9a-f]+)-(after|fresh)-(\d+)-([a-z0-9-]+)$`)
+var segmentName = regexp.MustCompile(`^` + logDir + `(\d+)/\d+/` + positionPattern + `-([0-9a-f]+)-(after|fresh)-(\d+)-([a-z0-9-]+)$`)
 
 // Extends reports whether the segment has the index that follows a position. See junction for whether it is of the same history.
-func (s Segment) Extends(reach Stamp) bool {
+func (s Segment) Extends(reach Position) bool {
 	return s.Last.Era == reach.Era && s.After <= reach.Index && reach.Index < s.Last.Index
 }
 
 // Segments visits the segments that end at or after a position, in the order of their ends, until visit returns false.
-func (r *Repository) Segments(ctx context.Context, from Stamp, visit func(Segment) bool) error {
+func (r *Repository) Segments(ctx context.Context, from Position, visit func(Segment) bool) error {
 	return r.blame(logDir, r.bucket.List(ctx, logDir, segmentsFrom(from.Era, from.Index), func(o objstore.Object) bool {
 		m := segmentName.FindStringSubmatch(o.Name)
 		if m == nil {
 			return true
 		}
 		mark, _ := strconv.ParseUint(m[6], 16, 64) // the name is compared below
-		s := Segment{After: logpos.Index(number(m[8])), Last: parseStamp(m[1:]), Mark: logpos.Mark(mark), Fresh: m[7] == "fresh", Site: m[9], Bytes: o.Bytes, cold: o.Cold}
+		s := Segment{After: logpos.Index(number(m[8])), Last: parsePosition(m[1:]), Mark: logpos.Mark(mark), Fresh: m[7] == "fresh", Site: m[9], Bytes: o.Bytes, cold: o.Cold}
 		return s.name() != o.Name || visit(s)
 	}))
 }
@@ -94,7 +94,7 @@ func (r *Repository) WriteSegment(ctx context.Context, era uint64, site string, 
 // InsertSegment is WriteSegment for a run that is not to be recorded as the end of the archive.
 func (r *Repository) InsertSegment(ctx context.Context, era uint64, site string, fresh bool, run Run) (Segment, error) {
 	last := run.Entries[len(run.Entries)-1]
-	header, err := engine.DecodeEntryHeader(last.Data)
+	header, err := logentry.DecodeEntryHeader(last.Data)
 	if err != nil {
 		return Segment{}, err
 	}
@@ -109,7 +109,7 @@ func (r *Repository) InsertSegment(ctx context.Context, era uint64, site string,
 		}
 		payload = codec.AppendBytes(logpos.AppendPosition(payload, e.Position), e.Data)
 	}
-	s := Segment{After: run.After.Index, Last: stampOf(era, last.Index, header.Times), Mark: last.Mark, Fresh: fresh, Site: site}
+	s := Segment{After: run.After.Index, Last: newPosition(era, last.Index, header.Times), Mark: last.Mark, Fresh: fresh, Site: site}
 	sealed, err := r.seal(s.name(), payload)
 	if s.Bytes = int64(len(sealed)); err == nil {
 		err = r.bucket.Put(ctx, s.name(), sealed) // only once, since another site may take over after a failure

@@ -185,7 +185,7 @@ func (s *storm) pruneAmidFaults() {
 	_, _ = s.keyless(faulty).Prune(s.t.Context(), o) // it may refuse
 	after := s.ways()
 	for i := range before {
-		if after[i] == "" && !stampOf(0, i, s.Entries[i].Times).Time().Before(s.now.Add(-o.Keep)) {
+		if after[i] == "" && !newPosition(0, i, s.Entries[i].Times).Time().Before(s.now.Add(-o.Keep)) {
 			s.t.Fatalf("after a prune that keeps %v, position %d of %d cannot be restored", o.Keep, i, s.Last().Index)
 		}
 	}

@@ -49,12 +49,12 @@ func (r *Repository) findUnproven(ctx context.Context, c *Catalog) error {
 
 // spansOf divides a chain where its moments begin or cease to be unproven. A restore starts from the last snapshot before its moment.
 func (c Catalog) spansOf(ch chain) []Span {
-	spans := []Span{{From: ch.snapshot.Stamp, To: ch.reach, Restorable: true, Unproven: c.Unproven(ch.snapshot)}}
+	spans := []Span{{From: ch.snapshot.Position, To: ch.reach, Restorable: true, Unproven: c.Unproven(ch.snapshot)}}
 	for _, s := range c.Snapshots {
 		last := &spans[len(spans)-1]
 		if !s.Leaderless && s.Compare(last.From) > 0 && s.Compare(last.To) <= 0 && c.Unproven(s) != last.Unproven {
-			last.To = s.Stamp
-			spans = append(spans, Span{From: s.Stamp, To: ch.reach, Restorable: true, Unproven: c.Unproven(s)})
+			last.To = s.Position
+			spans = append(spans, Span{From: s.Position, To: ch.reach, Restorable: true, Unproven: c.Unproven(s)})
 		}
 	}
 	return spans

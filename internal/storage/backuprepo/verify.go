@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/objstore"
@@ -22,7 +23,7 @@ type Verification struct {
 	Catalog
 	Newest *Manifest
 	// Tally counts the records of the newest snapshot. A settled id may be counted twice. It is zero if they were not read.
-	Tally    engine.Tally
+	Tally    schema.Tally
 	Postings *Postings
 }
 
@@ -135,7 +136,7 @@ func (v *verifier) checkManifests(ctx context.Context, sizes inventory, read boo
 // checkEndIsRecorded looks for the record of the site that wrote the last segment, if a snapshot shows that the format had records by then.
 func (v *verifier) checkEndIsRecorded(ctx context.Context) error {
 	segments := v.Verification.Segments
-	if len(segments) == 0 || v.Newest == nil || v.Newest.At.Format < format.Fourth || segments[len(segments)-1].Last.Compare(v.Newest.Stamp) < 0 {
+	if len(segments) == 0 || v.Newest == nil || v.Newest.At.Format < format.Fourth || segments[len(segments)-1].Last.Compare(v.Newest.Position) < 0 {
 		return nil
 	}
 	last := segments[len(segments)-1]
@@ -150,7 +151,7 @@ func (v *verifier) readAll(ctx context.Context) error {
 		total += len(c.links)
 	}
 	step := v.counter(total)
-	var changing engine.Tally
+	var changing schema.Tally
 	done := 0
 	err := v.readPieces(ctx, newest, v.Newest.At.Times, func() { done++; step() }, func(key, value []byte) error {
 		if originOf(key, value).lapses == 0 {
@@ -196,7 +197,7 @@ func (v *verifier) readChain(ctx context.Context, c chain, step func()) error {
 	})
 }
 
-func sameTally(a, b *engine.Tally) bool {
+func sameTally(a, b *schema.Tally) bool {
 	x, _ := json.Marshal(a) // it holds only numbers
 	y, _ := json.Marshal(b)
 	return string(x) == string(y)

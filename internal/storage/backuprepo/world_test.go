@@ -16,6 +16,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/expanded"
 	"holdout/internal/format"
 	"holdout/internal/lab/backuptest"
@@ -176,7 +177,7 @@ func (w *world) stateAt(index logpos.Index) state {
 		}
 	}
 	maps.DeleteFunc(s, func(key, value string) bool {
-		return !engine.Lasting([]byte(key), []byte(value), w.Entries[index].Times)
+		return !schema.Lasting([]byte(key), []byte(value), w.Entries[index].Times)
 	})
 	return s
 }
@@ -248,7 +249,7 @@ func (w *world) restore(until string) (*Point, state, error) {
 				return fmt.Errorf("%q is another store's", key)
 			case value == nil:
 				delete(tables, string(key))
-			case bytes.ContainsAny(key[:1], "bx") || key[0] == engine.NamespaceID && engine.ForgetAt(value) != 0:
+			case bytes.ContainsAny(key[:1], "bx") || key[0] == engine.NamespaceID && schema.ForgetAt(value) != 0:
 				if _, twice := archives[string(key)]; twice {
 					return fmt.Errorf("%q comes twice", key)
 				}
@@ -290,7 +291,7 @@ func (w *world) expectRefusal(until string, words ...string) {
 }
 
 func (w *world) timeAt(index logpos.Index) string {
-	return stampOf(0, index, w.Entries[index].Times).String()
+	return newPosition(0, index, w.Entries[index].Times).String()
 }
 
 func (w *world) verify() error {

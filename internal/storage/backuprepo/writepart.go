@@ -16,9 +16,11 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/format"
 	"holdout/internal/posting/stored"
 	"holdout/internal/storage/backupfile"
+	"holdout/internal/trail"
 )
 
 const (
@@ -41,7 +43,7 @@ type PartOrder struct {
 // A SavedPart is the result of a PartOrder.
 type SavedPart struct {
 	Base
-	Tally     engine.Tally `json:"tally"` // of the accounts, open holds and keys
+	Tally     schema.Tally `json:"tally"` // of the accounts, open holds and keys
 	SentBytes int64        `json:"sent_bytes"`
 }
 
@@ -64,10 +66,12 @@ func (r *Repository) WritePart(ctx context.Context, order PartOrder, at backupfi
 	u.sending, u.ctx = errgroup.WithContext(ctx)
 	u.sending.SetLimit(uploadsAtOnce)
 	history, state, prints := u.newLayer(), u.newLayer(), r.newFingerprinter()
-	blocks := &postingWriter{upload: u}
+	blocks, entries := &postingWriter{upload: u}, u.newLayer()
 	err = records(since, func(key, value []byte) error {
 		o := originOf(key, value)
 		switch isBlock := key[0] == stored.BlockNamespace; {
+		case trail.IsKey(key):
+			return entries.addTrail(key, value, since)
 		case o.inHistory(&since), isBlock && o.posting <= blocksUntil:
 			return nil
 		case o.inHistory(&at.Times) && isBlock && at.Format >= format.Fifth:
@@ -93,6 +97,7 @@ func (r *Repository) WritePart(ctx context.Context, order PartOrder, at backupfi
 	}
 	history.flush()
 	blocks.flush()
+	entries.flush()
 	state.flush()
 	part := &saved.Part
 	var outdated receipt
@@ -103,7 +108,7 @@ func (r *Repository) WritePart(ctx context.Context, order PartOrder, at backupfi
 	if err := u.sending.Wait(); err != nil {
 		return nil, err
 	}
-	part.History, part.State, saved.SentBytes = blocks.appendTo(history.appendTo(part.History)), state.appendTo(part.State), u.sent.Load()
+	part.History, part.State, saved.SentBytes = entries.appendTo(blocks.appendTo(history.appendTo(part.History))), state.appendTo(part.State), u.sent.Load()
 	part.OutdatedChecksum = outdated.checksum
 	return saved, nil
 }

@@ -57,10 +57,13 @@ type Options struct {
 }
 
 const (
+	// defaultCacheBytes is about a second of the log at the highest load, and so covers a site or a store that is only a little behind.
 	defaultCacheBytes = 128 << 20
-	segmentsPerLog    = 16
-	minSegmentBytes   = 16 << 10
-	maxSegmentBytes   = 32 << 20
+	// The log is trimmed by whole segments, so with so many it passes its size by only a sixteenth.
+	// The least keeps a tiny log from making a file for each entry, and the most bounds what must be read to check one segment.
+	segmentsPerLog  = 16
+	minSegmentBytes = 16 << 10
+	maxSegmentBytes = 32 << 20
 )
 
 func (o Options) segmentBytes() int64 {

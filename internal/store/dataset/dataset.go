@@ -136,13 +136,13 @@ type Snapshot interface {
 	// the blocks and until visit returns false. What visit gets is valid only during the call. While the archive
 	// stays open, a record that leaves a block goes to a later one, so a walk can go on in a later snapshot.
 	//
-	// Transfers, digests and backups all read through Walk. It may visit lapsed records, which engine.Lapsed
-	// and engine.Lasting keep out of digests and backups. If it may visit a record twice, package digest
+	// Transfers, digests and backups all read through Walk. It may visit lapsed records, which schema.Lapsed
+	// and schema.Lasting keep out of digests and backups. If it may visit a record twice, package digest
 	// and a backup's export must count that kind of record once, as they do settled ids.
 	Walk(p cluster.Partition, first, end uint64, visit func(block uint64, key, value []byte) bool) error
 
 	// WalkRecent is Walk, but it does not read the files in which no record may follow a position: see Kind.MayFollow.
-	// It still visits the older records of the other files, so that the caller can pace all the work.
+	// It still visits some or all of the older records that it reads, so that the caller can pace all the work.
 	WalkRecent(p cluster.Partition, after engine.Times, first, end uint64, visit func(block uint64, key, value []byte) bool) error
 
 	// WalkPastDamage visits every record of a partition that can still be read, and says what the rest may have been.

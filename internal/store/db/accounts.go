@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
+	"holdout/internal/engine/paging"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/wire"
 )
@@ -49,7 +49,7 @@ func (v *View) scanAccounts(s *wire.Scan, answer *wire.Fetched) error {
 	limit, size, full := min(max(s.Limit, 1), maxScanKeys), 0, false
 	visit := func(path []byte, r Record) bool {
 		key := bytes.Clone(keyspace.KeyOfPath(path))
-		if len(answer.Keys) >= limit || size >= engine.MaxPageBytes {
+		if len(answer.Keys) >= limit || size >= paging.MaxPageBytes {
 			// A cursor that looks like the start of a partition would send the client back there.
 			cursor := v.cursorOf(key)
 			if next := cursor << wire.ScanSlackBits; next != cluster.PartitionOfHash(next).FirstHash() {

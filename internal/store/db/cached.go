@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/logpos"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/store/table"
@@ -24,13 +25,13 @@ func cacheable(key []byte) bool {
 // that needs only its head is charged for no more, so it must not have the whole read from the disk.
 func cachedForm(key, record []byte) []byte {
 	const largeValueBytes = 4 << 10
-	record, _ = engine.Abridge(key, record, largeValueBytes)
+	record, _ = schema.Abridge(key, record, largeValueBytes)
 	return record
 }
 
 // suffices reports whether a record from the table has its value, if that is no longer than limit.
 func suffices(key, record []byte, limit int) bool {
-	omitted := engine.Omitted(key, record)
+	omitted := schema.Omitted(key, record)
 	return omitted == 0 || omitted > limit
 }
 

@@ -9,7 +9,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/logpos"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/store/storeconf"
@@ -123,7 +123,7 @@ func (d *DB) clearExpiryEntries(p cluster.Partition) error {
 			key = appendExpiryKey(key[:0], queueOf(path, found), found.Due, path)
 			_ = b.Delete(key, nil)
 		}
-		if engine.IsOpenHold(keyspace.KeyOfPath(path), found.Value) {
+		if schema.IsOpenHold(keyspace.KeyOfPath(path), found.Value) {
 			entry, _ := holdEntryOf(d.Secret, keyspace.KeyOfPath(path), found.Value)
 			_ = b.Delete(entry.appendKey(key[:0]), nil)
 		}

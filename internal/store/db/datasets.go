@@ -10,6 +10,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/logpos"
 	"holdout/internal/store/dataset"
 	"holdout/internal/store/ids"
@@ -81,7 +82,7 @@ func MayLapse(key []byte) bool {
 }
 
 // IsSettled reports whether a record is that of an id whose outcome is final.
-func IsSettled(key, value []byte) bool { return keyspace.IsID(key) && engine.ForgetAt(value) != 0 }
+func IsSettled(key, value []byte) bool { return keyspace.IsID(key) && schema.ForgetAt(value) != 0 }
 
 // datasetRecords has some records for each dataset.
 type datasetRecords [DatasetCount][]dataset.Record

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/store/mvcc"
 	"holdout/internal/store/table"
@@ -73,6 +73,6 @@ func (r *MemoryReader) find(t *table.Table, key []byte, hash uint64, limit int) 
 	}
 	r.path = keyspace.AppendPath(r.path[:0], key, hash)
 	record, ok := r.buffered.Find(r.path, hash)
-	value, _ = engine.Abridge(key, record.Value, limit)
+	value, _ = schema.Abridge(key, record.Value, limit)
 	return value, ok
 }

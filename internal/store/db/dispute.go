@@ -3,6 +3,8 @@ package db
 import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/reach"
+	"holdout/internal/engine/schema"
 	"holdout/internal/store/keyspace"
 )
 
@@ -23,10 +25,10 @@ func (p *expiryScan) isHeldUp(path []byte, r Record) bool {
 	}
 	key := keyspace.KeyOfPath(path)
 	var hold engine.View
-	if keyspace.IsID(key) && engine.Sound(key, r.Value) {
+	if keyspace.IsID(key) && schema.Sound(key, r.Value) {
 		hold = oneRecord(r.Value)
 	}
-	return engine.Touches(engine.Sweep([][]byte{key}), p.disputed.KeysIn(p.replica.Secret), hold)
+	return reach.Touches(engine.Sweep([][]byte{key}), p.disputed.KeysIn(p.replica.Secret), hold)
 }
 
 // oneRecord is the view of a command that has a single key.

@@ -14,6 +14,8 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
+	"holdout/internal/engine/schema"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/store/writeback"
 	"holdout/internal/wire"
@@ -60,7 +62,7 @@ func queueOf(path []byte, r Record) queue {
 	switch {
 	case keyspace.IsClientKey(key):
 		return keyQueue
-	case engine.Urgent(engine.Effect{Key: key, Value: r.Value, Due: r.Due}):
+	case logentry.Urgent(engine.Effect{Key: key, Value: r.Value, Due: r.Due}):
 		return holdQueue
 	}
 	return restQueue
@@ -281,7 +283,7 @@ func (d *DB) FindExpired(ask wire.Nominate, emit func(keys [][]byte)) (through e
 	return through
 }
 
-// noLargeHoldThrough looks for the holds that are not engine.Urgent, and so are found with the rest.
+// noLargeHoldThrough looks for the holds that are not logentry.Urgent, and so are found with the rest.
 // It gives the latest time, up to ask.Until, by which none of them is due.
 func (d *DB) noLargeHoldThrough(ask wire.Nominate, before *View) engine.Time {
 	p := &expiryScan{Nominate: ask, replica: d, emit: func([][]byte) {}, seen: map[string]bool{}, onlyIDs: true}
@@ -424,8 +426,8 @@ func isDueAt(r Record, due engine.Time) bool { return r.Due != 0 && max(r.Due, 0
 // comes due, and would otherwise read gigabytes from its disk when many large ones expire together.
 func (v *View) getForExpiry(path []byte, hash uint64) (Record, error) {
 	if key := keyspace.KeyOfPath(path); keyspace.IsClientKey(key) && v.Has(keyspace.PartitionOfPath(path)) {
-		if head, ok := v.cached(new([]byte), key, hash); ok && engine.Omitted(key, head) > 0 {
-			return Record{Value: head, Due: engine.DueOf(key, head)}, nil
+		if head, ok := v.cached(new([]byte), key, hash); ok && schema.Omitted(key, head) > 0 {
+			return Record{Value: head, Due: schema.DueOf(key, head)}, nil
 		}
 	}
 	return v.get(path, hash)

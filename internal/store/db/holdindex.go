@@ -12,6 +12,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/keyhash"
 	"holdout/internal/logpos"
 	"holdout/internal/store/keyspace"
@@ -28,7 +29,7 @@ import (
 
 // holdEntryOf reports false unless the record is that of a hold, open or ended.
 func holdEntryOf(secret keyhash.Secret, key, record []byte) (holdEntry, bool) {
-	payer, number := engine.PayerOfHold(key, record)
+	payer, number := schema.PayerOfHold(key, record)
 	if payer == nil {
 		return holdEntry{}, false
 	}
@@ -48,7 +49,7 @@ type holdIndex struct {
 // indexOpenHolds must come before an entry of the log can be read. The hashes are those of its keys.
 func (d *DB) indexOpenHolds(e *wire.Applied, hashes []uint64, fed cluster.PartitionSet) {
 	for i := range e.Effects {
-		if effect := &e.Effects[i]; engine.IsOpenHold(effect.Key, effect.Value) && fed.Has(cluster.PartitionOfHash(hashes[i])) {
+		if effect := &e.Effects[i]; schema.IsOpenHold(effect.Key, effect.Value) && fed.Has(cluster.PartitionOfHash(hashes[i])) {
 			if entry, ok := holdEntryOf(d.Secret, effect.Key, effect.Value); ok {
 				d.holdIndex.recent.add(entry, e.Position.Index)
 			}
@@ -215,7 +216,7 @@ func (v *View) readHolds(step *wire.PostingStep, recent *holdTree, answer *wire.
 			if err != nil {
 				return err
 			}
-			if payer, _ := engine.PayerOfHold(key, r.Value); !engine.IsOpenHold(key, r.Value) || !bytes.Equal(payer, step.Account) {
+			if payer, _ := schema.PayerOfHold(key, r.Value); !schema.IsOpenHold(key, r.Value) || !bytes.Equal(payer, step.Account) {
 				continue
 			}
 			if answer.Postings.More = size >= wire.MaxPageBytes; answer.Postings.More {

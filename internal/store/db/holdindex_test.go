@@ -16,6 +16,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
@@ -79,7 +80,7 @@ func (h *holdHistory) openAt(index logpos.Index) map[string][]byte {
 	open := map[string][]byte{}
 	for _, entry := range h.entries[:index+1] {
 		for _, e := range entry.Effects {
-			if open[string(e.Key)] = e.Value; !engine.IsOpenHold(e.Key, e.Value) {
+			if open[string(e.Key)] = e.Value; !schema.IsOpenHold(e.Key, e.Value) {
 				delete(open, string(e.Key))
 			}
 		}
@@ -105,7 +106,7 @@ func (h *holdHistory) expectHolds(d *DB, at logpos.Index, partitions cluster.Par
 	for _, payer := range holdPayers {
 		var got, want []string
 		for _, key := range slices.Sorted(maps.Keys(open)) {
-			if from, _ := engine.PayerOfHold([]byte(key), open[key]); string(from[1:]) == payer && partitions.Has(cluster.PartitionOf(d.Secret, []byte(key))) {
+			if from, _ := schema.PayerOfHold([]byte(key), open[key]); string(from[1:]) == payer && partitions.Has(cluster.PartitionOf(d.Secret, []byte(key))) {
 				want = append(want, key+string(open[key]))
 			}
 		}
@@ -228,7 +229,7 @@ func TestARestoreIndexesOnlyTheHoldsThatItLeavesOpen(t *testing.T) {
 			must(t, d.Restore(t.Context(), func(visit backupfile.Visitor) error {
 				for _, entry := range entries {
 					for _, e := range entry.Effects {
-						if !engine.IsOpenHold(e.Key, e.Value) {
+						if !schema.IsOpenHold(e.Key, e.Value) {
 							e.Value = nil
 						}
 						must(t, visit(e.Key, e.Value))

@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/idceiling"
 	"holdout/internal/store/ids"
 	"holdout/internal/store/idsums"
@@ -181,7 +182,7 @@ func (v *View) SavedIDSum(q IDQuestion) (IDAnswer, error) {
 	// The archive of the view has every id up to the limit, and gains only repeats of those.
 	limit := min(q.Through, v.At.Uptime)
 	for _, r := range v.Buffered(SettledIDs, q.Partition) {
-		limit = min(limit, engine.ForgetAt(r.Value)-1)
+		limit = min(limit, schema.ForgetAt(r.Value)-1)
 	}
 	bounds, answer := v.idBounds(), IDAnswer{Through: q.After}
 	var failure error

@@ -33,7 +33,7 @@ func (d *DB) openPebble() (err error) {
 		d.pendingBytes.Flushed(flush.Output)
 		d.flushEnded.Store(true)
 	})
-	d.tableOptions, d.blocks = lsm.TableOptions(options), lsm.NewBlockCache(d.Budget.Cache)
+	d.tableOptions, d.blocks = lsm.TableOptions(options), lsm.NewBlockCache(d.Budget.Cache-d.Budget.Lent)
 	defer d.blocks.Unref() // Pebble has its own reference while it is open
 	options.Cache = d.blocks.Cache
 	d.pebbleFS.Barred.Store(true)
@@ -49,7 +49,7 @@ func (d *DB) openPebble() (err error) {
 	return err
 }
 
-// observePebble counts the sorted runs, and fits the block cache to the memtables.
+// observePebble counts the sorted runs, and fits the block cache to the memtables and to what the table has left it.
 // It works in the background, because Metrics waits for any flush or compaction
 // that is syncing the MANIFEST, and the writer must not. Only the writer may call it.
 func (d *DB) observePebble() {
@@ -61,6 +61,7 @@ func (d *DB) observePebble() {
 		defer d.users.RUnlock()
 		for wanted := int64(1); wanted > 0; wanted = d.observationsWanted.Add(-wanted) {
 			m := d.pebble.Metrics()
+			d.blocks.Enlarge(min(d.Budget.Lent, d.table.MaxBytes()-d.table.Bytes()))
 			d.blocks.Fit(int64(m.MemTable.Size+m.MemTable.ZombieSize), d.Clock.Monotonic())
 			d.pebbleFS.Runs.Store(m.Levels[0].Sublevels)
 		}

@@ -8,6 +8,8 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/paging"
+	"holdout/internal/engine/schema"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/wire"
 )
@@ -85,10 +87,10 @@ func (v *View) addAccountsOfHolds(f *wire.Fetch, answer *wire.Fetched, onward fu
 		return nil
 	}
 	for i, value := range answer.Values {
-		if !keyspace.IsID(f.Keys[i]) || !engine.Sound(f.Keys[i], value) {
+		if !keyspace.IsID(f.Keys[i]) || !schema.Sound(f.Keys[i], value) {
 			continue
 		}
-		for _, account := range engine.AccountsOfHold(f.Keys[i], value) {
+		for _, account := range schema.AccountsOfHold(f.Keys[i], value) {
 			if v.Has(cluster.PartitionOf(v.DB.Secret, account)) {
 				answer.Keys = append(answer.Keys, account)
 			}
@@ -135,7 +137,7 @@ func (v *View) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 		start := len(paths)
 		paths = keyspace.AppendPath(paths, key, hash)
 		if r, ok := v.buffered.Find(paths[start:], hash); ok {
-			values[i], _ = engine.Abridge(key, r.Value, f.Limit(i))
+			values[i], _ = schema.Abridge(key, r.Value, f.Limit(i))
 			size += len(values[i])
 			continue
 		}
@@ -162,7 +164,7 @@ func (v *View) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 			return nil, err
 		}
 		reads += 1 + len(r.Value)/bytesPerRead
-		value, _ := engine.Abridge(keys[m.slot], r.Value, f.Limit(m.slot))
+		value, _ := schema.Abridge(keys[m.slot], r.Value, f.Limit(m.slot))
 		if size += len(value); tooLarge() {
 			break
 		}
@@ -197,12 +199,12 @@ func (v *View) scan(f *wire.Fetch, answer *wire.Fetched) error {
 	visit := func(path []byte, r Record) bool {
 		key := keyspace.KeyOfPath(path)
 		hash := cluster.KeyHash(v.DB.Secret, key)
-		if full = (len(answer.Keys) >= limit || size >= engine.MaxPageBytes) && (hash^lastHash)>>wire.ScanSlackBits != 0; full {
+		if full = (len(answer.Keys) >= limit || size >= paging.MaxPageBytes) && (hash^lastHash)>>wire.ScanSlackBits != 0; full {
 			answer.Next = hash
 			return false
 		}
 		answer.Keys = append(answer.Keys, bytes.Clone(key))
-		value, _ := engine.Abridge(key, r.Value, f.Limit(0))
+		value, _ := schema.Abridge(key, r.Value, f.Limit(0))
 		answer.Values = append(answer.Values, bytes.Clone(value))
 		lastHash, size = hash, size+len(key)+len(r.Value)
 		return true

@@ -8,7 +8,7 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/logpos"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/store/storeconf"
@@ -28,7 +28,7 @@ func (d *DB) Realign(a storeapi.Alignment, end logpos.Position) error {
 		if err != nil {
 			return errors.Join(err, b.pebble.Close())
 		}
-		b.put(path, Record{Value: engine.Rebalanced(e.Account, old.Value, e.Amount)})
+		b.put(path, Record{Value: schema.Rebalanced(e.Account, old.Value, e.Amount)})
 	}
 	b.set(keyspace.AppliedKey, AppliedState{Position: end, Times: a.To.Times, Writes: a.To.Writes}.Append(nil))
 	d.Amend(func(parts *PartitionState) {

@@ -9,7 +9,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/storage/backupfile"
 )
 
@@ -74,7 +74,7 @@ func (b *restoreBatch) add(key []byte, hash uint64, value []byte) {
 	middle, end := start+len(key), len(b.data)
 	var r Record
 	if value != nil {
-		r = Record{Value: b.data[middle:end:end], Due: engine.DueOf(key, value)}
+		r = Record{Value: b.data[middle:end:end], Due: schema.DueOf(key, value)}
 	}
 	b.Add(b.data[start:middle:middle], hash, r)
 }

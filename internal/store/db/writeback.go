@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/logpos"
 	"holdout/internal/posting/stored"
 	"holdout/internal/store/accountfiles"
@@ -121,13 +122,13 @@ func (d *DB) divide(seg *mvcc.Segment) {
 		path, record := seg.Version(i)
 		key := keyspace.KeyOfPath(path)
 		if !a.archived.take(key, record.Value) {
-			if keyspace.KindOfPath(path) == keyspace.ScannedKind && engine.IsDeletion(key, record.Value) {
+			if keyspace.KindOfPath(path) == keyspace.ScannedKind && schema.IsDeletion(key, record.Value) {
 				d.noteDeletion()
 			}
 			if !cacheable(key) || !a.busy.IsReplaced(seg, i) { // or a few busy keys would fill the lists, and bring flush after flush
 				a.add(lists, path, record)
 			}
-		} else if keyspace.IsID(key) && engine.IsEndedHold(record.Value) {
+		} else if keyspace.IsID(key) && schema.IsEndedHold(record.Value) {
 			deletion := lists.Append(shardOf(path), path, nil)
 			mayBeInPebble := filters.mayHave(openHolds, cluster.KeyHash(d.Secret, key))
 			if d.unindexEndedHold(key, record.Value, mayBeInPebble); mayBeInPebble {
@@ -158,7 +159,7 @@ func (a *absorber) add(lists *writeback.Lists, path []byte, r Record) {
 func (a *absorber) removeFromIndex(deletion writeback.Ref, key, ended []byte) {
 	// A hold with very long names is in the last queue, and the record that ends it is not much shorter than its own.
 	const mayBeLargeBytes = 256
-	entry := writeback.Deadline{Due: int64(engine.EndedHoldDue(key, ended)), Ref: deletion}
+	entry := writeback.Deadline{Due: int64(schema.EndedHoldDue(key, ended)), Ref: deletion}
 	if entry.Due == 0 {
 		return
 	}

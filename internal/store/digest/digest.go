@@ -8,6 +8,7 @@ package digest
 
 import (
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/keyhash"
 	"holdout/internal/store/db"
 	"holdout/internal/store/idsums"
@@ -29,12 +30,12 @@ func New(secret keyhash.Secret, at engine.Times, scratch Scratch, goOn func() er
 
 // Add takes a record, which need not be sound.
 func (s *Summer) Add(key, value []byte, due engine.Time) error {
-	if db.MayLapse(key) && engine.Lapsed(key, value, &s.at) {
+	if db.MayLapse(key) && schema.Lapsed(key, value, &s.at) {
 		return nil
 	}
 	hash := s.hasher.Hash(key, value, due)
 	if db.IsSettled(key, value) {
-		return s.settled.add(dated{hash, secondOf(engine.ForgetAt(value))})
+		return s.settled.add(dated{hash, secondOf(schema.ForgetAt(value))})
 	}
 	s.sums[kindOf(key)].Add(hash)
 	return nil

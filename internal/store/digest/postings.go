@@ -52,8 +52,8 @@ type groupSum struct {
 	first, end uint64        // the archive's blocks that have them
 }
 
-// stampOf says when a block of postings or an entry of the index lapses, and which posting it begins with.
-func stampOf(key, value []byte) (lapses engine.Uptime, posting uint64) {
+// expiryOf says when a block of postings or an entry of the index lapses, and which posting it begins with.
+func expiryOf(key, value []byte) (lapses engine.Uptime, posting uint64) {
 	if e, ok := stored.ParseEntry(key, value); ok {
 		return engine.Uptime(e.Lapses()), e.Number
 	}
@@ -89,7 +89,7 @@ func (s *Summer) addSavedPostings(scan *db.ThrottledScan, p cluster.Partition) (
 			continue
 		}
 		err := scan.Blocks(g.dataset, p, engine.Times{}, sum.first, sum.end, func(_ uint64, key, value []byte) error {
-			if lapses, posting := stampOf(key, value); hourOf(lapses) != g.hour || posting > saved.number {
+			if lapses, posting := expiryOf(key, value); hourOf(lapses) != g.hour || posting > saved.number {
 				return nil
 			}
 			return s.Add(key, value, 0)
@@ -111,7 +111,7 @@ func isDueAgain(p cluster.Partition, begun, now, period engine.Uptime) bool {
 func lastArchivedPosting(v *db.View, p cluster.Partition) uint64 {
 	last := v.At.Postings
 	for _, r := range slices.Concat(v.Buffered(db.PostingBlocks, p), v.Buffered(db.StatementIndex, p)) {
-		_, posting := stampOf(r.Key, r.Value)
+		_, posting := expiryOf(r.Key, r.Value)
 		last = min(last, max(posting, 1)-1)
 	}
 	return last
@@ -130,7 +130,7 @@ func (s *Summer) advance(saved *postingSums, scan *db.ThrottledScan, p cluster.P
 				v.SavePostingSums(p, saved.encode())
 			}
 			saved.block = block
-			lapses, posting := stampOf(key, value)
+			lapses, posting := expiryOf(key, value)
 			if lapses <= horizon || posting <= saved.number || posting > saved.target {
 				return nil
 			}

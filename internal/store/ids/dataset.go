@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/store/dataset"
 	"holdout/internal/store/tablelist"
 )
@@ -18,7 +19,7 @@ type kind struct{}
 
 func (kind) Name() string                             { return "ids" }
 func (kind) Namespace() byte                          { return engine.NamespaceID }
-func (kind) Claims(_, value []byte) bool              { return engine.ForgetAt(value) != 0 }
+func (kind) Claims(_, value []byte) bool              { return schema.ForgetAt(value) != 0 }
 func (kind) HoldsData(name string) bool               { return strings.HasSuffix(name, ".records") }
 func (kind) Link(files vfs.FS, from, to string) error { return Link(files, from, to) }
 
@@ -33,7 +34,7 @@ func (kind) Open(o dataset.Options, manifest []byte) (dataset.Archive, error) {
 	}
 	a, err := open(Options{
 		Files: o.Files, Dir: o.Dir, Secret: o.Secret, MemoryBytes: o.MemoryBytes, Failed: o.Failed, Keep: tablelist.FileName,
-		Until: func(value []byte) int64 { return int64(engine.ForgetAt(value)) },
+		Until: func(value []byte) int64 { return int64(schema.ForgetAt(value)) },
 	}, manifest)
 	if err != nil {
 		return nil, err

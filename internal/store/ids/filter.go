@@ -3,7 +3,6 @@ package ids
 import (
 	"math"
 	"math/bits"
-	"slices"
 )
 
 // fullFilterBytes for each entry let one search in 250 through.
@@ -73,57 +72,4 @@ func filterBytes(runs []run) (sum int64) {
 		sum += r.filter.bytes()
 	}
 	return sum
-}
-
-// Of the memory, the table takes an eighth while it spills, one filter in the
-// making takes up to a quarter, and the filters in use take the rest. Of that,
-// they leave a share free for the runs that are spilled during a long merge.
-func (a *Archive) maxFilterBytes() int64 { return a.MemoryBytes / 4 }
-
-func (a *Archive) filterRoom() int64 { return a.MemoryBytes * 5 / 8 }
-
-func (a *Archive) filterAim() int64 { return a.filterRoom() * 7 / 8 }
-
-func (a *Archive) filterForSpill(entries uint64) int64 {
-	return min(int64(entries)*fullFilterBytes, a.filterRoom()-filterBytes(a.head().runs))
-}
-
-// fairShare is the size to which the filters of runs with these numbers of entries
-// must be cut to fit. Small runs keep whole ones, which saves the most reads for the memory.
-func (a *Archive) fairShare(entries []uint64) int64 {
-	slices.Sort(entries)
-	left := a.filterAim()
-	for i, n := range entries {
-		share := left / int64(len(entries)-i)
-		if int64(n)*fullFilterBytes > share {
-			return min(share, a.maxFilterBytes())
-		}
-		left -= int64(n) * fullFilterBytes
-	}
-	return a.maxFilterBytes()
-}
-
-func entriesOf(runs []run) (entries []uint64) {
-	for _, r := range runs {
-		entries = append(entries, r.entries())
-	}
-	return entries
-}
-
-// misfit finds a run whose filter should be made anew, and its new size. A
-// filter shrinks by a quarter at least, and grows only to double, so that small
-// runs coming and going do not have the large ones read again and again.
-func (a *Archive) misfit(runs []run) (r run, bytes int64, found bool) {
-	share, used := a.fairShare(entriesOf(runs)), filterBytes(runs)
-	for _, r := range slices.Backward(runs) {
-		want := min(int64(r.entries())*fullFilterBytes, share)
-		if want > 2*r.filter.bytes() && worthwhile(want, r.entries()) && used-r.filter.bytes()+want <= a.filterRoom() {
-			return r, want, true
-		}
-	}
-	if used <= a.filterAim() {
-		return run{}, 0, false
-	}
-	r = slices.MaxFunc(runs, func(a, b run) int { return int(a.filter.bytes() - b.filter.bytes()) })
-	return r, min(share, r.filter.bytes()*3/4), true
 }

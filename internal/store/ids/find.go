@@ -11,17 +11,20 @@ import (
 // Query asks for the value of a key, with its Hash under the archive's Secret.
 type Query = dataset.Query
 
-// search takes some queries through each step together: the table or a filter,
-// pages, blocks. So their waits overlap, for memory and for the disk alike.
+// search takes some queries through each step together: the table, the filters, the pages of all runs, and the
+// blocks. So their waits overlap, for memory and for the disk alike, and a search waits for the disk twice at most.
 type search struct {
 	buffer [blockBytes]byte
 	words  [readsAtOnce]uint64
 	masks  [readsAtOnce]uint64
-	bits   int      // in each of masks; most filters have the same
-	passed []int    // the queries that a filter let through
+	bits   int // in each of masks; most filters have the same
+	probes []probe
 	blocks []uint64 // that may have an answer
 	askers []int    // for each of blocks, the query
 }
+
+// probe is a query that a run's filter has let through.
+type probe struct{ run, query int }
 
 var searches = sync.Pool{New: func() any { return new(search) }}
 
@@ -30,13 +33,12 @@ func (s *Snapshot) Find(queries []Query, now int64) (err error) {
 	x := searches.Get().(*search)
 	defer searches.Put(x)
 	for some := range slices.Chunk(queries, readsAtOnce) {
-		x.blocks, x.askers, x.bits = x.blocks[:0], x.askers[:0], -1
+		x.probes, x.blocks, x.askers, x.bits = x.probes[:0], x.blocks[:0], x.askers[:0], -1
 		x.inTable(s.table, some)
-		for i := 0; i < len(s.runs) && err == nil; i++ {
-			x.filter(&s.runs[i], some)
-			err = x.inRun(s.runs[i].runIndex, some)
+		for number := range s.runs {
+			x.filter(number, &s.runs[number], some)
 		}
-		if err == nil {
+		if err = x.inRuns(s.runs, some); err == nil {
 			err = x.inBlocks(s, some, now)
 		}
 		if err != nil {
@@ -63,30 +65,31 @@ func (x *search) inTable(t *table, queries []Query) {
 	}
 }
 
-func (x *search) filter(r *run, queries []Query) {
+func (x *search) filter(number int, r *run, queries []Query) {
 	for i := range queries {
 		x.words[i] = r.filter.word(r.rank(queries[i].Hash))
 	}
 	for i := 0; i < len(queries) && x.bits != r.filter.bits; i++ {
 		x.masks[i] = bloomMask(queries[i].Hash, r.filter.bits)
 	}
-	x.bits, x.passed = r.filter.bits, x.passed[:0]
+	x.bits = r.filter.bits
 	for i := range queries {
 		if x.words[i]&x.masks[i] == x.masks[i] && r.counts[partitionOf(queries[i].Hash)] > 0 {
-			x.passed = append(x.passed, i)
+			x.probes = append(x.probes, probe{number, i})
 		}
 	}
 }
 
-func (x *search) inRun(r *runIndex, queries []Query) (err error) {
-	for i := 0; i < len(x.passed) && len(x.passed) >= minAnnounced; i++ {
-		r.file.announce(r.home(queries[x.passed[i]].Hash))
+func (x *search) inRuns(runs []run, queries []Query) (err error) {
+	for i := 0; i < len(x.probes) && len(x.probes) >= minAnnounced; i++ {
+		r := &runs[x.probes[i].run]
+		r.file.announce(r.home(queries[x.probes[i].query].Hash))
 	}
-	for _, i := range x.passed {
-		if x.blocks, err = r.candidates(x.blocks, queries[i].Hash, x.buffer[:]); err != nil {
+	for _, p := range x.probes {
+		if x.blocks, err = runs[p.run].candidates(x.blocks, queries[p.query].Hash, x.buffer[:]); err != nil {
 			return err
 		}
-		x.claim(i)
+		x.claim(p.query)
 	}
 	return nil
 }

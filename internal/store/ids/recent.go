@@ -3,12 +3,13 @@ package ids
 import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 )
 
 // MayFollow is true of the ids that settled after the position, and of those that settled earlier in the same second of
 // the uptime. Before format.Third a record's time includes the retention, so it is also true of all ids from then.
 func (kind) MayFollow(_, value []byte, at engine.Times) bool {
-	return engine.ForgetAt(value) > at.Uptime
+	return schema.ForgetAt(value) > at.Uptime
 }
 
 // WalkRecent leaves out the oldest generations, as far as all their ids settled before the position.

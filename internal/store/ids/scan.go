@@ -15,11 +15,24 @@ type Scanner interface {
 
 // Scan visits the key of each record in so many blocks from first on, with its hash and the time at which it lapses.
 // While the archive stays open, a scan may go on from next in a later snapshot, as a walk may.
+// So it announces as many blocks again, which the disk then reads while the caller is busy with these.
 func (s *Snapshot) Scan(first uint64, blocks int, visit func(key []byte, hash uint64, until int64)) (next uint64, more bool, err error) {
 	first = max(first, s.First())
 	next = max(first, min(first+uint64(blocks), s.end))
+	s.announceExtent(extent{first, min(next+uint64(blocks), s.end)})
 	err = s.readBlocks(first, next, func(_, hash uint64, key, value []byte) { visit(key, hash, s.archive.Until(value)) })
 	return next, next < s.end, err
+}
+
+// announceExtent goes in small steps, since the kernel cuts a long announcement short.
+func (s *Snapshot) announceExtent(e extent) {
+	const stepBlocks = 128 << 10 / blockBytes
+	for e.first < e.end {
+		g := s.generationOf(e.first)
+		step := min(e.blocks(), g.end-e.first, stepBlocks)
+		g.file.Announce(int64(e.first-g.first), int64(step))
+		e.first += step
+	}
 }
 
 // First is the number of the oldest block that the snapshot has.

@@ -96,6 +96,7 @@ func (a *Archive) dropBefore(first uint64, begun underWay) error {
 
 // refilter fails if the archive is closing. Work that was dropped must not pass for done, or a merge would ask for it for ever.
 func (a *Archive) refilter(r run, bytes int64) error {
+	defer a.draft(bytes)()
 	f := newFilter(bytes, r.entries())
 	if f.memory != nil {
 		seen := 0
@@ -155,8 +156,9 @@ func (a *Archive) merge(pacer *pace.Pacer, runs []run, from int, begun underWay)
 			shape.counts[p] += count
 		}
 	}
-	share := a.fairShare(slices.Replace(entriesOf(runs), from, from+fanIn, entries))
-	w, err := a.createRun(shape, min(int64(entries)*fullFilterBytes, share))
+	filterBytes := a.filterForMerge(runs, from, entries)
+	defer a.draft(filterBytes)()
+	w, err := a.createRun(shape, filterBytes)
 	if err != nil {
 		return err
 	}

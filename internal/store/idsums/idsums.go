@@ -17,6 +17,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/idceiling"
 	"holdout/internal/keyhash"
 	"holdout/internal/wire"
@@ -126,7 +127,7 @@ func (s *Sums) Follow(r Reading) (more bool, err error) {
 			s.ceiling.Raise(key)
 			all := &s.partitions[p].spans
 			limits.ids = min(s.sizes.SpanIDs, leastSpanIDs+spanGrowthIDs*uint64(len(all.list)))
-			into := all.add(id{engine.ForgetAt(value), s.hasher.Hash(key, value, 0), block}, limits)
+			into := all.add(id{schema.ForgetAt(value), s.hasher.Hash(key, value, 0), block}, limits)
 			if s.hasVoid = s.hasVoid || into.void; into != touched {
 				touched = into
 				s.touch(p, into)

@@ -13,6 +13,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/wire"
 )
@@ -55,7 +56,7 @@ func (a archive) sum(p cluster.Partition, after, through engine.Uptime) (sum wir
 	seen, hasher := map[string]bool{}, Hasher{Secret: cluster.KnownSecret}
 	a.read, firstLater = new(int), a.End()
 	_ = a.ReadBlocks(0, a.End(), func(block uint64, of cluster.Partition, key, value []byte) {
-		lapses := engine.ForgetAt(value)
+		lapses := schema.ForgetAt(value)
 		if of == p && lapses > through {
 			firstLater = min(firstLater, block)
 		} else if of == p && lapses > after && !seen[string(key)+string(value)] {
@@ -80,7 +81,7 @@ func newRig(t *testing.T, sizes Sizes) *rig {
 	value := storetest.LastIDEffect(0, 0, "RELEASE hold").Value
 	r := &rig{T: t, archive: archive{read: new(int)}, sums: New(cluster.KnownSecret, sizes), sizes: sizes, saved: map[string][]byte{}}
 	for n := range value {
-		if r.head = value[:n:n]; engine.ForgetAt(r.id(0, 777).value) == 777*second {
+		if r.head = value[:n:n]; schema.ForgetAt(r.id(0, 777).value) == 777*second {
 			return r
 		}
 	}

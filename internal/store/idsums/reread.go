@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 )
 
 // Partitions share blocks, and their spans of one time lie in the same ones. So whatever makes
@@ -159,7 +160,7 @@ func (s *Sums) read(r Reading, b *batch) (found [cluster.Partitions][]id, err er
 		if len(b.spans[p]) == 0 {
 			return
 		}
-		lapses := engine.ForgetAt(value)
+		lapses := schema.ForgetAt(value)
 		if some := (spans{list: b.spans[p]}).after(lapses - 1); len(some) > 0 && some[0].earliest <= lapses {
 			found[p] = append(found[p], id{lapses, s.hasher.Hash(key, value, 0), block})
 		}

@@ -18,9 +18,10 @@ import (
 // then enlarged, which leaves each of many shards 8 MiB for blocks. See journal/bug-filters-outgrow-their-shards.md.
 type BlockCache struct {
 	*pebble.Cache
-	budget int64
+	least int64
 
 	mu            sync.Mutex
+	budget        int64 // least, and what Enlarge has added
 	memtableBytes int64 // as last given to Fit
 	expectedBytes int64
 	expectedUntil time.Duration
@@ -33,9 +34,23 @@ const spareBudgets = 4
 
 // NewBlockCache returns a cache that keeps within a budget.
 func NewBlockCache(budget int64) *BlockCache {
-	c := &BlockCache{Cache: pebble.NewCache(budget / 3), budget: budget, release: func() {}}
+	c := &BlockCache{Cache: pebble.NewCache(budget / 3), least: budget, budget: budget, release: func() {}}
 	c.Fit(0, 0)
 	return c
+}
+
+// Enlarge sets by how much the budget exceeds the first one. It takes effect at the next Fit.
+func (c *BlockCache) Enlarge(bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.budget = c.least + bytes
+}
+
+// Budget is what the cache may take, apart from memtables beyond their share.
+func (c *BlockCache) Budget() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.budget
 }
 
 // Fit makes room for the bytes that Pebble counts for its memtables now.

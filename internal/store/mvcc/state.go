@@ -3,6 +3,7 @@ package mvcc
 import (
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logclock"
 	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
@@ -17,14 +18,14 @@ type AppliedState struct {
 
 // Append appends the encoding of the state.
 func (state AppliedState) Append(b []byte) []byte {
-	b = engine.AppendTimes(logpos.AppendPosition(b, state.Position), state.Times)
+	b = logclock.AppendTimes(logpos.AppendPosition(b, state.Position), state.Times)
 	return codec.AppendUint(b, state.Writes)
 }
 
 // ReadAppliedState is the reverse of AppliedState.Append.
 func ReadAppliedState(r *codec.Reader) AppliedState {
 	state := AppliedState{Position: logpos.ReadPosition(r)}
-	state.Times = engine.ReadTimes(r)
+	state.Times = logclock.ReadTimes(r)
 	state.Writes = r.Uint()
 	return state
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/keyhash"
 	"holdout/internal/lab/postinggen"
 	"holdout/internal/posting/stored"
@@ -156,7 +156,7 @@ func (r *rig) walk() (found []dataset.Record) {
 
 func (r *rig) live(records []dataset.Record) []dataset.Record {
 	return slices.DeleteFunc(slices.Clone(records), func(record dataset.Record) bool {
-		return engine.Lapsed(record.Key, record.Value, &r.history.Times)
+		return schema.Lapsed(record.Key, record.Value, &r.history.Times)
 	})
 }
 

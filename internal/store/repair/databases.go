@@ -105,8 +105,8 @@ func (s *Databases) Serving() (*db.DB, error) {
 }
 
 // ServingAt is Serving, but first waits a while for an index. The database may still be behind it.
-func (s *Databases) ServingAt(ctx context.Context, index logpos.Index, patience time.Duration) (*db.DB, error) {
-	for deadline := s.clock.Monotonic() + patience; ; {
+func (s *Databases) ServingAt(ctx context.Context, index logpos.Index, timeout time.Duration) (*db.DB, error) {
+	for deadline := s.clock.Monotonic() + timeout; ; {
 		d, err := s.Serving()
 		if err != nil || d.Applied().Index >= index || s.clock.Monotonic() >= deadline {
 			return d, err

@@ -21,9 +21,9 @@ import (
 // A rebuild starts a new database at a peer's position, with all its partitions arriving. From then on the store
 // follows the log like any other, and package transfer fetches the rest.
 
-// closePatience is how long a damaged Pebble may take to close. It never does
+// closeTimeout is how long a damaged Pebble may take to close. It never does
 // if its writes are stalled behind a compaction that keeps meeting the damage.
-const closePatience = 30 * time.Second
+const closeTimeout = 30 * time.Second
 
 // MaxFailedSurveys is how many surveys in a row may fail before a store settles for
 // sources that are behind it, as long as its log can carry on from them.
@@ -334,7 +334,7 @@ func (a *Repairer) discard(old *db.DB, remove func() error) error {
 	}
 	if old != nil {
 		old.Abandon(db.ErrClosing) // for whoever still holds it
-		stuck := time.AfterFunc(closePatience, func() {
+		stuck := time.AfterFunc(closeTimeout, func() {
 			a.Stop(errors.New("the old database will not close; start the store again"))
 		})
 		defer stuck.Stop()

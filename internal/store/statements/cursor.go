@@ -24,6 +24,7 @@ type cursor struct {
 	page, end int64 // the next to decode, and the first that is not wanted
 	void      cluster.PartitionSet
 	accounts  *accountSpan // the only ones that are wanted, unless it is nil
+	recent    *recency     // leaves out most of the older entries, unless it is nil
 	// skipped, if set, is told of each damaged page, and the cursor goes on behind it.
 	skipped func(page int64)
 
@@ -59,13 +60,22 @@ func (c *cursor) readPage() (page []byte, err error) {
 	return page, err
 }
 
+func (c *cursor) skipTo(page int64) {
+	c.page, c.chunk = page, c.chunk[min(int64(len(c.chunk)), (page-c.page)*pagefile.PageBytes):]
+}
+
 // fill reads on until the cursor has so many entries that are wanted, or has ended.
 func (c *cursor) fill(codec *pageCodec, least int) error {
 	for len(c.entries) < least && c.page < c.end {
 		c.space = append(c.space[:0], c.entries...)
+		earlier := len(c.space)
 		page, err := c.readPage()
 		if err == nil {
 			c.space, err = c.run.decodePage(codec, c.space, page)
+		}
+		if err == nil && c.recent != nil {
+			c.space = c.space[:earlier+c.recent.keep(c.space[earlier:])]
+			c.skipTo(c.recent.nextPage(c.page))
 		}
 		if c.skipped != nil && damage.Is(err) {
 			c.skipped(c.page - 1)

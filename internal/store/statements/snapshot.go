@@ -33,7 +33,7 @@ func (s Snapshot) Walk(p cluster.Partition, first, end uint64, visit func(block 
 	return s.WalkRecent(p, engine.Times{}, first, end, visit)
 }
 
-// WalkRecent leaves out the runs that have no entry from after the position.
+// WalkRecent leaves out the runs that have no entry from after the position, and nearly all older entries of the others: see recency.
 func (s Snapshot) WalkRecent(p cluster.Partition, after engine.Times, first, end uint64, visit func(block uint64, key, value []byte) bool) error {
 	from, through := max(p.FirstHash(), first<<1), min(lastHash(p), end<<1-1)
 	if first >= end {
@@ -42,9 +42,12 @@ func (s Snapshot) WalkRecent(p cluster.Partition, after engine.Times, first, end
 	var cursors []*cursor
 	for _, r := range s.version.State {
 		if !r.void.Has(p) && r.top.Number > after.Postings {
-			c, _, err := r.cursorOver(from, through)
+			c, fences, err := r.cursorOver(from, through)
 			if err != nil {
 				return err
+			}
+			if r.low.Number <= after.Postings {
+				c.recent = &recency{after.Postings, fences}
 			}
 			cursors = append(cursors, c)
 		}

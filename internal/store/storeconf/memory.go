@@ -1,15 +1,11 @@
 package storeconf
 
-import (
-	"os"
-	"runtime/debug"
-)
-
 // Budget divides a store's memory. Only the buffer and the write-back lists are on Go's heap, beside
 // messages under way and garbage. Pebble takes its memtables out of its cache.
 type Budget struct {
 	Records   int64 // the table of accounts and small keys
 	Cache     int64 // Pebble's
+	Lent      int64 // the part of Cache that the table takes once it has outgrown Records
 	Memtable  int64
 	WriteBack int64 // the limit of the write-back lists. The batch that is made of them takes as much again
 	IDs       int64 // the index of settled ids, and the filters of open holds
@@ -34,6 +30,9 @@ const (
 	// leastPebbleBytes leaves room for blocks beside the memtables that reads have pinned.
 	// Tiny ones come and go within a read; with no room left, reads slow down and pin still more.
 	leastPebbleBytes = 8 << 20
+	// keptPebbleBytes is never lent, so that a small store's cache still holds its filters. Nor is a quarter of a large one.
+	// The rest serves better in the table: accounts are not in Pebble, and a read that misses the table costs thirty that do not.
+	keptPebbleBytes = 128 << 20
 )
 
 // DivideMemory leaves a thirty-second unspent, for what malloc cannot give back.
@@ -42,30 +41,15 @@ func DivideMemory(memoryBytes int64) Budget {
 	caches := max(memoryBytes-heap-programBytes-memoryBytes/32, min(memoryBytes*3/4, leastCachesBytes))
 	twelfth := caches / 12
 	memtable := min(twelfth, 128<<20)
+	cache := max(4*twelfth-memtable, leastPebbleBytes)
 	return Budget{
 		Records:   5 * twelfth,
-		Cache:     max(4*twelfth-memtable, leastPebbleBytes),
+		Cache:     cache,
+		Lent:      max(0, cache-max(cache/4, keptPebbleBytes)),
 		Memtable:  memtable,
 		WriteBack: min(memtable+max(0, heap/2-ampleHeapBytes)/2, maxWriteBackBytes),
 		IDs:       3*twelfth - memtable,
 		heap:      heap + 2*memtable, // for the write-back lists, and the batch that is made of them
 		Buffer:    memoryBytes / 8,
-	}
-}
-
-// LimitHeap keeps Go's heap within its share of a store's memory, unless
-// GOMEMLIMIT says otherwise. It is for a process that runs one store and no more.
-func LimitHeap(memoryBytes int64) {
-	if os.Getenv("GOMEMLIMIT") != "" {
-		return
-	}
-	b := DivideMemory(memoryBytes)
-	limit := b.heap
-	if pebbleIsOnHeap {
-		limit += 2 * b.Cache // what it evicts is garbage
-	}
-	debug.SetMemoryLimit(limit)
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400) // the limit is the bound, and every collection delays some reads
 	}
 }

@@ -14,11 +14,27 @@ import (
 // A store of the demo has 3 GiB for 20 million accounts, and a twentieth of its reads are of values of 256 bytes.
 // A miss costs as much as a hundred hits. So if one read in twenty misses, the store has no time left to supply a copy.
 func TestReadsAtThePeakNeverMiss(t *testing.T) {
+	const plainAccountBytes = 14
+	if share := missesAtThePeak(t, storeconf.DivideMemory(3<<30).Records, plainAccountBytes); share > 0 {
+		t.Errorf("%.3f%% of the reads missed", 100*share)
+	}
+}
+
+// Without what Pebble's cache lends, over a quarter would miss.
+func TestReadsOfAccountsWithLimitsSeldomMissAtThePeak(t *testing.T) {
+	const limitedAccountBytes = 14 + 24
+	budget := storeconf.DivideMemory(3 << 30)
+	if share := missesAtThePeak(t, budget.Records+budget.Lent, limitedAccountBytes); share > 0.01 {
+		t.Errorf("%.3f%% of the reads missed", 100*share)
+	}
+}
+
+func missesAtThePeak(t *testing.T, tableBytes int64, accountBytes int) (share float64) {
 	const scale, reads = 100, 200_000
 	const accounts, plainKeys = 20_000_000 / scale, 50_000 / scale
-	c, random := newTable(t, storeconf.DivideMemory(3<<30).Records/scale), rand.New(rand.NewPCG(1, 2))
+	c, random := newTable(t, tableBytes/scale), rand.New(rand.NewPCG(1, 2))
 	recordOf := func(i int) (key []byte, hash uint64, value []byte) {
-		key, value = fmt.Appendf(nil, "abench:%08d", i), make([]byte, 14)
+		key, value = fmt.Appendf(nil, "abench:%08d", i), make([]byte, accountBytes)
 		if i >= accounts {
 			key[0], value = engine.NamespaceKey, make([]byte, 266)
 		}
@@ -40,9 +56,7 @@ func TestReadsAtThePeakNeverMiss(t *testing.T) {
 		}
 		c.Put(key, hash, make([]byte, len(value)-2+random.IntN(5)), 1)
 	}
-	if misses > 0 {
-		t.Errorf("%d of %d reads missed", misses, reads)
-	}
+	return float64(misses) / reads
 }
 
 // A site that has to lead soon after its return is short of cores.

@@ -63,6 +63,9 @@ func (t *Table) Close() {
 // MaxBytes is the size at which it stops growing.
 func (t *Table) MaxBytes() int64 { return int64(len(t.memory)) }
 
+// Bytes is the size to which it has grown.
+func (t *Table) Bytes() int64 { return int64(t.inUse.Load()) * pageBytes }
+
 // cellOf goes by the middle of a hash. The top is the partition, of which a store has only some, and the bottom is the tag.
 func (t *Table) cellOf(hash uint64) uint32 {
 	return uint32(uint64(uint32(hash>>24)) * uint64(len(t.pageOf)) >> 32)

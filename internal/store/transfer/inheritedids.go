@@ -3,6 +3,7 @@ package transfer
 import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/store/dataset"
 	"holdout/internal/store/db"
 )
@@ -33,7 +34,7 @@ func (c *oldIDCount) walk(v *db.View, p cluster.Partition, goOn func() bool) (da
 	seen := map[string]bool{}
 	add := func(key, value []byte) bool {
 		hash := cluster.KeyHash(v.DB.Secret, key)
-		if c.lost.MayHave(hash) && !db.MayFollow(key, value, c.before) && engine.ForgetAt(value) > c.horizon && !seen[string(key)] {
+		if c.lost.MayHave(hash) && !db.MayFollow(key, value, c.before) && schema.ForgetAt(value) > c.horizon && !seen[string(key)] {
 			seen[string(key)], c.hashes = true, append(c.hashes, hash)
 		}
 		return goOn()

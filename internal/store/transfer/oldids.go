@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/store/db"
 	"holdout/internal/store/digest"
 	"holdout/internal/wire"
@@ -67,7 +68,7 @@ func sumOldIDs(v *db.View, q db.IDQuestion, step func(bytes int) error) (wire.Su
 	walk := func(visit func(key, value []byte) bool) (failure error) {
 		visitOld := func(_ uint64, key, value []byte) bool {
 			failure = step(len(key) + len(value))
-			return failure == nil && (engine.ForgetAt(value) > q.Through || visit(key, value))
+			return failure == nil && (schema.ForgetAt(value) > q.Through || visit(key, value))
 		}
 		for _, r := range v.Buffered(db.SettledIDs, q.Partition) {
 			if !visitOld(0, r.Key, r.Value) {

@@ -24,9 +24,9 @@ const (
 	MaxPartitionsSent = 64
 	ChunkBytes        = 256 << 10
 	pacedChunkBytes   = 64 << 10
-	// sourcePatience multiplies the time after which a source counts as stalled.
+	// sourceTimeoutFactor multiplies the time after which a source counts as stalled.
 	// A receiver may rightly stop reading for longer, while its Pebble compacts.
-	sourcePatience = 6
+	sourceTimeoutFactor = 6
 )
 
 var errFull = errors.New("it is sending all the partitions that it can")
@@ -34,7 +34,7 @@ var errFull = errors.New("it is sending all the partitions that it can")
 // SenderHost is what a sender needs to know of its store.
 type SenderHost interface {
 	// ServingAt returns the database in use after a short wait for an index, and the reason if it does not serve.
-	ServingAt(ctx context.Context, index logpos.Index, patience time.Duration) (*db.DB, error)
+	ServingAt(ctx context.Context, index logpos.Index, timeout time.Duration) (*db.DB, error)
 	// LastResort returns a database that can still be copied from while the store does not serve, or nil.
 	LastResort(since logpos.Index, wanted cluster.PartitionSet, d *db.DB, problem error) *db.DB
 	// Orphans returns the partitions that a store in service can supply only from its previous database, and that database.
@@ -74,7 +74,7 @@ func NewSender(env storeconf.Environment, layout *cluster.Live, self cluster.Pro
 
 // Serve serves one stream of a store that lacks partitions.
 func (s *Sender) Serve(ctx context.Context, from cluster.Process, conn net.Conn) {
-	out := &stream{conn: conn, patience: sourcePatience * s.Tuning.CopyStall}
+	out := &stream{conn: conn, timeout: sourceTimeoutFactor * s.Tuning.CopyStall}
 	var err error
 	for err == nil {
 		err = s.meetRequest(ctx, from, out)

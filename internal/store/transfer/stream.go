@@ -15,6 +15,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/logclock"
 	"holdout/internal/keyhash"
 	"holdout/internal/logpos"
 	"holdout/internal/net/transport"
@@ -45,10 +46,10 @@ var (
 	errChecksum = errors.New("the stream fails its checksum")
 )
 
-// stream gives up when the peer has moved no bytes for its patience.
+// stream gives up when the peer has moved no bytes for its timeout.
 type stream struct {
 	conn           net.Conn
-	patience       time.Duration
+	timeout        time.Duration
 	sent, received uint32
 	body           bytes.Buffer
 }
@@ -68,7 +69,7 @@ func (s *stream) sendInSteps(body []byte, stepBytes int, wait func(bytes int) er
 		if err := wait(step); err != nil {
 			return err
 		}
-		if err := s.conn.SetWriteDeadline(time.Now().Add(s.patience)); err != nil {
+		if err := s.conn.SetWriteDeadline(time.Now().Add(s.timeout)); err != nil {
 			return err
 		}
 		if _, err := parts.WriteTo(s.conn); err != nil {
@@ -80,7 +81,7 @@ func (s *stream) sendInSteps(body []byte, stepBytes int, wait func(bytes int) er
 }
 
 func (s *stream) Read(b []byte) (int, error) {
-	if err := s.conn.SetReadDeadline(time.Now().Add(s.patience)); err != nil {
+	if err := s.conn.SetReadDeadline(time.Now().Add(s.timeout)); err != nil {
 		return 0, err
 	}
 	return s.conn.Read(b)
@@ -146,7 +147,7 @@ type request struct {
 
 func (q *request) fields(f *codec.Fields) {
 	codec.BoolField(f, 1, &q.wantsLineage)
-	codec.ValueField(f, 2, &q.after, engine.AppendTimes, engine.ReadTimes)
+	codec.ValueField(f, 2, &q.after, logclock.AppendTimes, logclock.ReadTimes)
 	codec.Field(f, 3, len(q.until) > 0, func(b []byte) []byte { return append(b, q.until...) }, func(r *codec.Reader) { q.until = bytes.Clone(r.Rest()) })
 	codec.UintField(f, 4, &q.salt[0])
 	codec.UintField(f, 5, &q.salt[1])

@@ -140,7 +140,7 @@ func (s *Peers) dial(ctx context.Context, peer cluster.Process) (*stream, error)
 			defer far.Close()
 			s.own.Serve(context.WithoutCancel(ctx), peer, far) // until the near end is closed
 		}()
-		return &stream{conn: near, patience: s.Tuning.CopyStall}, nil
+		return &stream{conn: near, timeout: s.Tuning.CopyStall}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Tuning.CopyStall)
 	defer cancel()
@@ -148,5 +148,5 @@ func (s *Peers) dial(ctx context.Context, peer cluster.Process) (*stream, error)
 	if err != nil {
 		return nil, err
 	}
-	return &stream{conn: conn, patience: s.Tuning.CopyStall}, nil
+	return &stream{conn: conn, timeout: s.Tuning.CopyStall}, nil
 }

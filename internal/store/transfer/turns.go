@@ -145,8 +145,8 @@ func (t *turns) excuse(now time.Duration) {
 	t.excusedUntil = now + t.trial()
 }
 
-// patience is how long a site may be silent and keep its place. One that waits asks again after each CopyRetry.
-func (t *turns) patience(c *claim) time.Duration {
+// timeout is how long a site may be silent and keep its place. One that waits asks again after each CopyRetry.
+func (t *turns) timeout(c *claim) time.Duration {
 	if c.sending > 0 {
 		return t.tuning.CopyStall
 	}
@@ -197,7 +197,7 @@ func (t *turns) hear(now time.Duration, source cluster.Process, theirs standings
 func (t *turns) ownStandings(now time.Duration) standings {
 	own := standings{}
 	for site, c := range t.claims {
-		if now-c.seenAt <= t.patience(c) {
+		if now-c.seenAt <= t.timeout(c) {
 			own[site] = standing{work: c.work(), supplied: c.isSupplied(), failing: c.failing}
 		}
 	}

@@ -4,10 +4,12 @@ import "time"
 
 // Multiples of a backoff's base wait.
 const (
+	// LongestWait is 30 s of probation by default, so a site that is mended at last still votes within a minute.
 	LongestWait = 6
 	// With one or two voters another copy is worth more than a quiet log.
 	LongestWaitWhenExposed = 3
-	forgivenAfter          = 24
+	// forgivenAfter is four of the longest waits, so a fault that comes back just after one of them is still remembered.
+	forgivenAfter = 24
 )
 
 // Backoff asks more patience of a host each time it lets the cluster down, so

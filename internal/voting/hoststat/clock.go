@@ -2,9 +2,9 @@ package hoststat
 
 import "time"
 
-// A clock is stopped if it takes over clockPatience to advance by clockStep. At a quarter
-// of true speed, even the longest promise ends in time for writes to resume within 10 s.
-const clockStep, clockPatience = 500 * time.Millisecond, 2 * time.Second
+// A clock is stopped if it takes over clockTimeout to advance by clockStep. At a quarter
+// of true speed, even the longest grant ends in time for writes to resume within 10 s.
+const clockStep, clockTimeout = 500 * time.Millisecond, 2 * time.Second
 
 // Clock judges another host's monotonic clock by the readings in its answers.
 type Clock struct {
@@ -19,7 +19,7 @@ func (c *Clock) Observe(reading, asked, came time.Duration) {
 	if !c.Known() || reading < c.reading || reading-c.reading >= clockStep { // a restart begins a clock afresh
 		*c = Clock{reading: reading, came: came}
 	}
-	c.stopped = c.stopped || asked-c.came > clockPatience
+	c.stopped = c.stopped || asked-c.came > clockTimeout
 }
 
 // Known reports whether the host has ever given a reading.

@@ -81,6 +81,7 @@ type paceMark struct {
 	at    time.Duration
 }
 
+// paceWindow holds many acknowledgments, and is under the third of the lag bound from which the pace is judged.
 const paceWindow = time.Second
 
 func (p *Pace) Restart(bytes uint64, now time.Duration) {

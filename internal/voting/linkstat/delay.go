@@ -11,8 +11,8 @@ type windowMin struct {
 }
 
 const (
-	roundTripWindow = 2 * time.Second
-	queueingSamples = 64 // a few seconds' worth
+	roundTripWindow = 2 * time.Second // ten probes, of which one is likely to meet no queue
+	queueingSamples = 64              // a few seconds' worth
 )
 
 func (w *windowMin) add(sample, now time.Duration) {

@@ -4,7 +4,11 @@ import "time"
 
 const (
 	// steadyAfter is how long a limit must have stood without rising, before anybody chooses a leader or a seat by it.
+	// A window that grows by only 5% in a round trip of 300 ms rises within that: see TestAWindowThatOpensVerySlowlyIsNotTakenForAThinLink.
 	steadyAfter = 3 * time.Second
+	// steadyAfterFall replaces that for a link that has just carried more. It is two of the policy's rounds, so a rise
+	// restarts the wait for a handover, and a connection that recovers from lost packets moves nothing.
+	steadyAfterFall = 200 * time.Millisecond
 	// firstWindow is a little less than TCP sends in its first round trip. Shorter round trips than
 	// shortestTrip count as that, so that a reading of 1 Mbit/s or more is never trusted at once.
 	firstWindow, shortestTrip = 10_000, 80 * time.Millisecond
@@ -25,6 +29,7 @@ func (l *Limit) Note(rate uint64, now time.Duration) {
 }
 
 // Steady reports that the last reading is the link's, and not the connection's: it has stood, or is too low for a slow start.
-func (l *Limit) Steady(roundTrip, now time.Duration) bool {
-	return now-l.since >= steadyAfter || float64(l.least)*max(roundTrip, shortestTrip).Seconds() < firstWindow
+func (l *Limit) Steady(fell bool, roundTrip, now time.Duration) bool {
+	stood := now - l.since
+	return stood >= steadyAfter || fell && stood >= steadyAfterFall || float64(l.least)*max(roundTrip, shortestTrip).Seconds() < firstWindow
 }

@@ -11,7 +11,7 @@ const (
 	lateAnswer = 300 * time.Millisecond
 	// outage is a silence that is too long to be a run of lost packets.
 	outage      = 2 * time.Second
-	lossSamples = 32
+	lossSamples = 32  // about 6 s of probes, so a single loss reads as 3% and costs no seat
 	worstLoss   = 0.4 // so that a link which has been mended is trusted again within seconds
 )
 

@@ -39,7 +39,12 @@ type losses struct {
 }
 
 // worthMoving is the least gain in a write's wait that pays for a handover.
+// A smaller one is within the error of the round trips, and would move the lead to and fro.
 const worthMoving = 3 * time.Millisecond
+
+// worthHaste is the gain from which the lead leaves a slow disk without waiting for calm. It is what a slow part may cost a write.
+// At the peak, the gateways' windows also shrink meanwhile, so each second of waiting leaves a backlog.
+const worthHaste = 50 * time.Millisecond
 
 // Advise is the cluster's voting.Policy.
 func Advise(s *voting.Survey) voting.Advice { return advise(s, 0) }
@@ -119,6 +124,8 @@ func (g *graph) challenge(a, present arrangement) voting.Rival {
 		r.Reason = name + " can serve more of the entry points' requests"
 	case g.safer(a.fatal, present.fatal) > 0:
 		r.Reason = fmt.Sprintf("losing %s would stop writes, and %s can do better", g.Named(present.fatal.named), name)
+	case g.relieves(a.leader, present.leader): // before the next, since a starved leader's links look poor, and that move can wait
+		r.Reason, r.Outside = fmt.Sprintf("its log or a store is kept from running for %d%% of the time", g.Reach[present.leader].Starvation), false
 	case a.reach > present.reach:
 		r.Reason = fmt.Sprintf("its links to %s are cut, slow or thin, and those of %s are sound", g.Named(g.feeds[a.leader]&^g.feeds[present.leader]|g.ample[a.leader]&^g.ample[present.leader]), name)
 		// Haste must be able to save a seat. A voter that has died, as after any failover, loses its seat under every leader.
@@ -126,26 +133,38 @@ func (g *graph) challenge(a, present arrangement) voting.Rival {
 		r.Urgent = atRisk&g.usable(a.leader) != 0
 	case a.whole != present.whole:
 		r.Reason = "its copy has a hole"
-	case g.Starved.Has(a.leader) || g.shorterOfCores(a.leader, present.leader):
-	case g.Starved.Has(present.leader):
-		// One site that is far better shows that the fault is the leader's. The successor need only be clearly better.
-		lost := g.Reach[present.leader].Starvation
-		if g.shorterOfCores(present.leader, a.leader) && where(g.Contenders&g.Fit, func(h host) bool { return g.Reach[h].Starvation < lost/voting.SlowFactor }) != 0 {
-			r.Reason, r.Outside = fmt.Sprintf("its log or a store is kept from running for %d%% of the time", lost), false
-		}
+	case g.Starved.Has(a.leader) || g.Starved.Has(present.leader) || g.shorterOfCores(a.leader, present.leader):
 	case !g.Cold.Has(a.leader) && gain >= max(worthMoving, present.wait/20, g.Noise):
 		r.Reason, r.Urgent = fmt.Sprintf("writes wait %d ms less at %s", gain.Milliseconds(), name), false
 		if g.Slow[present.leader] != 0 {
-			r.Reason = g.slowDisk(present.leader)
+			r.Reason, r.Urgent = g.slowDisk(present.leader), gain >= worthHaste
 		}
 	}
 	return r
 }
 
-// shorterOfCores begins at half of what makes a site starved, so the lead does not return to one that is barely over that.
+// relieves reports that the leader is starved, and that a site should take over for that reason.
+// One that is far better shows that the fault is the leader's. The successor need only be clearly better.
+func (g *graph) relieves(site, leader host) bool {
+	if !g.Starved.Has(leader) || g.Starved.Has(site) {
+		return false
+	}
+	farBetter := where(g.Contenders&g.Fit, func(h host) bool { return g.runsTwiceAsMuch(h, leader) })
+	return farBetter.Has(site) || farBetter != 0 && g.shorterOfCores(leader, site)
+}
+
+// shorterOfCores reports that a site is short of cores, and loses over twice as much time as another.
 func (g *graph) shorterOfCores(site, than host) bool {
 	lost := g.Reach[site].Starvation
-	return lost >= voting.Starved/2 && lost/2 > g.Reach[than].Starvation
+	return lost >= voting.ShortOfCores && lost/2 > g.Reach[than].Starvation
+}
+
+// runsTwiceAsMuch compares the time that is left to each, since that is what carries the load.
+// The times that they lose would look alike as soon as every host took a little.
+func (g *graph) runsTwiceAsMuch(site, as host) bool {
+	runs := func(h host) int { return 100 - int(g.Reach[h].Starvation) }
+	_, reported := g.Reach[site]
+	return reported && runs(site) >= 2*runs(as)
 }
 
 // whyLeftOut advises no change if the leader has no quorum to count on: the fault may be anywhere.

@@ -17,8 +17,10 @@ type (
 
 const (
 	// slowest is the longest round trip or sync that an election or a lease can count on.
+	// A lease lasts 600 ms at most, and must be renewed within that.
 	slowest = 500 * time.Millisecond
 	// lossiest is the highest percentage of probes that a link may lose, and be counted on.
+	// Beyond that, TCP spends much of its time backing off, and heartbeats miss their leases.
 	lossiest = 20
 	// steadiestLink is the highest percentage that Downfall counts on: one probe of the last thirty. The estimate of a link
 	// that loses a fifth of its packets wavers down to a third of that, and a few percent can stall it for a second.

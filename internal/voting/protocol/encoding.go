@@ -154,17 +154,17 @@ func (m *Membership) Append(b []byte) []byte {
 }
 
 func (m *Heartbeat) append(b []byte) []byte {
-	b = appendUints(append(b, tagHeartbeat), uint64(m.Term), uint64(m.Sent), uint64(m.Promise), m.Echo, uint64(m.Seat), uint64(m.Commit), uint64(m.Released))
+	b = appendUints(append(b, tagHeartbeat), uint64(m.Term), uint64(m.Sent), uint64(m.Grant), m.Echo, uint64(m.Seat), uint64(m.Commit), uint64(m.Released))
 	return m.Bulletin.append(appendPositions(appendBools(b, m.Unseated, m.Successor), m.Last, m.Marker, m.Held))
 }
 
 func (m *HeartbeatReply) append(b []byte) []byte {
-	b = appendUints(append(b, tagHeartbeatReply), uint64(m.Term), uint64(m.For), uint64(m.Sent), uint64(m.Promise), m.Nonce, uint64(m.Knows), uint64(m.DiskWait), uint64(m.Copy.Applied))
+	b = appendUints(append(b, tagHeartbeatReply), uint64(m.Term), uint64(m.For), uint64(m.Sent), uint64(m.Grant), m.Nonce, uint64(m.Knows), uint64(m.DiskWait), uint64(m.Copy.Applied))
 	return appendPositions(appendBools(b, m.Copy.Whole, m.Copy.Cold, m.Copy.Dependent, m.Copy.LogFull, m.Suspect, m.Vouched, m.Lost, m.Stopping), m.Marker)
 }
 
 func (m *VoteRequest) append(b []byte) []byte {
-	b = appendUints(append(b, tagVoteRequest), uint64(m.Term), m.Round, uint64(m.Resigned), uint64(m.Ticket), uint64(m.Promise))
+	b = appendUints(append(b, tagVoteRequest), uint64(m.Term), m.Round, uint64(m.Resigned), uint64(m.Ticket), uint64(m.Grant))
 	return appendPositions(appendBools(b, m.Pre), m.Last)
 }
 
@@ -281,16 +281,16 @@ func (r reader) reach() Reach {
 func (r reader) body() Body {
 	switch r.Byte() {
 	case tagHeartbeat:
-		m := &Heartbeat{Term: r.term(), Sent: r.duration(), Promise: r.duration(), Echo: r.Uint(), Seat: r.id(), Commit: r.index(), Released: r.index(),
+		m := &Heartbeat{Term: r.term(), Sent: r.duration(), Grant: r.duration(), Echo: r.Uint(), Seat: r.id(), Commit: r.index(), Released: r.index(),
 			Unseated: r.Bool(), Successor: r.Bool(), Last: r.position(), Marker: r.position(), Held: r.position(), Bulletin: r.bulletin()}
 		lendMark(m.Last, &m.Marker, &m.Held)
 		return m
 	case tagHeartbeatReply:
-		return &HeartbeatReply{Term: r.term(), For: r.term(), Sent: r.duration(), Promise: r.duration(), Nonce: r.Uint(), Knows: r.index(), DiskWait: r.duration(),
+		return &HeartbeatReply{Term: r.term(), For: r.term(), Sent: r.duration(), Grant: r.duration(), Nonce: r.Uint(), Knows: r.index(), DiskWait: r.duration(),
 			Copy:    Copy{Applied: r.index(), Whole: r.Bool(), Cold: r.Bool(), Dependent: r.Bool(), LogFull: r.Bool()},
 			Suspect: r.Bool(), Vouched: r.Bool(), Lost: r.Bool(), Stopping: r.Bool(), Marker: r.position()}
 	case tagVoteRequest:
-		return &VoteRequest{Term: r.term(), Round: r.Uint(), Resigned: r.term(), Ticket: Ticket(r.Uint()), Promise: r.duration(), Pre: r.Bool(), Last: r.position()}
+		return &VoteRequest{Term: r.term(), Round: r.Uint(), Resigned: r.term(), Ticket: Ticket(r.Uint()), Grant: r.duration(), Pre: r.Bool(), Last: r.position()}
 	case tagVoteReply:
 		return &VoteReply{Objection: Objection(r.Byte()), Term: r.term(), Round: r.Uint(), Ticket: Ticket(r.Uint()), Suspect: r.Bool(), Last: r.position()}
 	case tagTakeOver:

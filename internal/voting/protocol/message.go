@@ -43,14 +43,14 @@ func (m Message) Bulk() bool {
 	return false
 }
 
-// Heartbeat asks a host for its promise. The leader sends it to every host,
+// Heartbeat asks a host for a lease grant: not to vote for a while. The leader sends it to every host,
 // seated or not.
 type Heartbeat struct {
-	Term    logpos.Term
-	Sent    time.Duration   // on the leader's clock; the reply returns it
-	Promise time.Duration   // how long it asks for; the reply returns it
-	Last    logpos.Position // the end of the leader's log
-	Echo    uint64          // the receiver's start nonce, once the leader vouches for it
+	Term  logpos.Term
+	Sent  time.Duration   // on the leader's clock; the reply returns it
+	Grant time.Duration   // how long it asks for; the reply returns it
+	Last  logpos.Position // the end of the leader's log
+	Echo  uint64          // the receiver's start nonce, once the leader vouches for it
 
 	Marker   logpos.Position // for a witness; zero for none
 	Bulletin Bulletin        // goes with it
@@ -64,12 +64,12 @@ type Heartbeat struct {
 	Successor bool // a TakeOver will follow in a moment: see Node.Candidacy
 }
 
-// HeartbeatReply is a promise if Term and For are the same.
+// HeartbeatReply is a grant if Term and For are the same.
 type HeartbeatReply struct {
 	Term    logpos.Term   // the sender's
 	For     logpos.Term   // the heartbeat's
 	Sent    time.Duration // the heartbeat's
-	Promise time.Duration // likewise
+	Grant   time.Duration // likewise
 	Nonce   uint64
 	Suspect bool
 	Vouched bool // it takes entries and markers
@@ -92,7 +92,7 @@ type VoteRequest struct {
 	Last     logpos.Position
 	Resigned logpos.Term
 	Ticket   Ticket        // from the receiver's pre-vote; zero if it gave none in time
-	Promise  time.Duration // that a vote is to make, as a heartbeat's answer does
+	Grant    time.Duration // that a vote is to make, as a heartbeat's answer does
 }
 
 // VoteReply grants what was asked unless it has an Objection.

@@ -8,7 +8,7 @@ type Objection uint8
 // The objections. The zero value is a vote granted.
 const (
 	NoObjection Objection = iota
-	StillPromised
+	StillGranted
 	StaleTerm
 	VotedAlready
 	LogBehind
@@ -19,7 +19,7 @@ func (o Objection) String() string {
 	switch o {
 	case NoObjection:
 		return "no objection"
-	case StillPromised:
+	case StillGranted:
 		return "a leader's lease may still be running"
 	case StaleTerm:
 		return "the term is stale"

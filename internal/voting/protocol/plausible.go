@@ -16,11 +16,11 @@ import (
 func (m Message) Plausible() bool {
 	switch b := m.Body.(type) {
 	case *Heartbeat:
-		return b.Term < logpos.Limit && b.Marker.Within(b.Term) && b.Bulletin.Released.Within(b.Term) && b.Promise <= PromiseLimit
+		return b.Term < logpos.Limit && b.Marker.Within(b.Term) && b.Bulletin.Released.Within(b.Term) && b.Grant <= GrantLimit
 	case *HeartbeatReply:
 		return b.Term < logpos.Limit
 	case *VoteRequest:
-		return b.Term < logpos.Limit && b.Resigned < logpos.Limit && b.Promise <= PromiseLimit
+		return b.Term < logpos.Limit && b.Resigned < logpos.Limit && b.Grant <= GrantLimit
 	case *VoteReply:
 		return b.Term < logpos.Limit
 	case *Probe:
@@ -72,5 +72,5 @@ func (m *Membership) wellFormed() bool {
 	return (m.Joint() || m.Outgoing == quorum.Half{}) && m.Sites.Where(func(h quorum.Host) bool { return m.ID(h) == 0 }) == 0
 }
 
-// PromiseLimit is the most that a heartbeat may ask for. Writes must resume within twice that.
-const PromiseLimit = 5 * time.Second
+// GrantLimit is the most that a heartbeat may ask for. Writes must resume within twice that.
+const GrantLimit = 5 * time.Second

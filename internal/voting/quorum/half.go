@@ -3,7 +3,7 @@
 // Invariant: any two quorums of one voting set share a host. If Elects accepts a quorum, then it shares a host with
 // every other quorum even without any one of its suspects, which have restarted and may be on an old disk.
 //
-// The tests compare each rule with a naive twin that tries every set of hosts. docs/protocol.md gives the argument.
+// The tests compare each rule with a naive twin that tries every set of hosts. internal/voting/ARGUMENT.md gives the argument.
 package quorum
 
 import "holdout/internal/logpos"

@@ -15,6 +15,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
+	"holdout/internal/trail/recorder"
 )
 
 // freshFor is how long one collection serves all viewers, so that their number
@@ -38,6 +39,8 @@ type Options struct {
 	Client func() *adminrpc.Client
 	// Script and Style are the paths of an extension, if there is one: see extend in assets/page.js.
 	Script, Style string
+	// Trail records each search. If it is nil, a gateway does.
+	Trail *recorder.Recorder
 }
 
 // Handle serves the page at /, under /cluster what it shows, and the search for accounts and ids at /ledger.
@@ -54,7 +57,7 @@ func Handle(mux *http.ServeMux, options Options) {
 			Status admin.Status
 		}{options, status()})
 	})
-	mux.HandleFunc("GET /ledger", func(w http.ResponseWriter, r *http.Request) { serveLedger(w, r, options.Client()) })
+	mux.HandleFunc("GET /ledger", func(w http.ResponseWriter, r *http.Request) { serveLedger(w, r, options.Client(), options.Trail) })
 	mux.HandleFunc("GET /cluster", func(w http.ResponseWriter, _ *http.Request) {
 		s := status()
 		adminrpc.WriteJSON(w, struct {

@@ -17,6 +17,9 @@ import (
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/ledgerclient"
 	"holdout/internal/posting"
+	"holdout/internal/trail"
+	"holdout/internal/trail/action"
+	"holdout/internal/trail/recorder"
 )
 
 const (
@@ -42,11 +45,12 @@ type search struct {
 	Found                   []ledgerclient.Posting // with the reference
 	FoundBefore, FoundOlder string                 // as Before and Older
 	MoreHolds               string                 // the After of their next page
+	withheld                bool                   // see unlessWithheld
 }
 
 // serveLedger reads with the viewer's own login, and never with this process's. So the
 // gateway decides what the viewer may see, by the same rules as for any other client.
-func serveLedger(w http.ResponseWriter, r *http.Request, cluster *adminrpc.Client) {
+func serveLedger(w http.ResponseWriter, r *http.Request, cluster *adminrpc.Client, record *recorder.Recorder) {
 	var login users.Login
 	if cluster.Access != nil {
 		var given bool
@@ -57,17 +61,22 @@ func serveLedger(w http.ResponseWriter, r *http.Request, cluster *adminrpc.Clien
 		}
 	}
 	s, status := search{Cluster: cluster.Cluster.Name, Name: r.FormValue("find"), Before: r.FormValue("before"), After: r.FormValue("after"), FoundBefore: r.FormValue("ref-before")}, http.StatusOK
+	entry := trail.Entry{User: login.Name, Address: r.RemoteAddr, Action: "search", Arguments: s.Name}
 	if len(s.Name) > engine.MaxNameBytes {
 		s.Name, s.Failure, status = "", "An account or an id has at most "+strconv.Itoa(engine.MaxNameBytes)+" bytes.", http.StatusBadRequest
+	} else if s.Name != "" && !record.Admits(entry) {
+		s.Failure, status = "The trail can record no more searches just now. Try again in a minute.", http.StatusTooManyRequests
 	} else if s.Name != "" {
 		ctx, cancel := context.WithTimeoutCause(r.Context(), searchTimeout, errors.New("no gateway could answer in time"))
 		defer cancel()
 		client := ledgerclient.New(ledgerclient.GatewaysOf(cluster.Cluster, cluster.Access.Calling), login)
 		defer client.Close()
-		if err := s.run(ctx, client); redis.HasErrorPrefix(err, "NOPERM") || redis.HasErrorPrefix(err, "WRONGPASS") {
+		if err := s.runRecorded(ctx, client, record, entry); redis.HasErrorPrefix(err, "NOPERM") || redis.HasErrorPrefix(err, "WRONGPASS") {
 			s.Failure, status = "This login may not read the ledger. That needs at least the role read-only, and gateways of release 1.3.0 or later.", http.StatusForbidden
 		} else if err != nil {
 			s.Failure, status = err.Error(), http.StatusBadGateway
+		} else if s.withheld && s.Account == nil && s.ID == nil {
+			s.Failure, status = "This login may read only some accounts and ids, and none of those has this name.", http.StatusForbidden
 		}
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
@@ -77,8 +86,27 @@ func serveLedger(w http.ResponseWriter, r *http.Request, cluster *adminrpc.Clien
 	ledgerPage.Execute(w, s) // fails only if the viewer has left
 }
 
+// runRecorded has a gateway record the search if the page is the demo's, which belongs to no process of the cluster.
+func (s *search) runRecorded(ctx context.Context, client *ledgerclient.Client, record *recorder.Recorder, entry trail.Entry) error {
+	if record == nil {
+		return action.Run(ctx, entry.Action, entry.Arguments, func(ctx context.Context) error {
+			if err := client.BeginAction(ctx); err != nil {
+				return err
+			}
+			return s.run(ctx, client)
+		})
+	}
+	end := record.Begin(entry)
+	err := s.run(ctx, client)
+	end(trail.OutcomeOf(err))
+	return err
+}
+
 func (s *search) run(ctx context.Context, client *ledgerclient.Client) (err error) {
-	if s.Account, s.ID, err = client.Find(ctx, s.Name); err != nil {
+	if s.Account, err = client.FieldsOfAccount(ctx, s.Name); s.unlessWithheld(err) != nil {
+		return err
+	}
+	if s.ID, err = client.FieldsOfID(ctx, s.Name); s.unlessWithheld(err) != nil {
 		return err
 	}
 	if s.Account != nil {
@@ -91,9 +119,7 @@ func (s *search) run(ctx context.Context, client *ledgerclient.Client) (err erro
 		}
 	}
 	if len(s.Name) <= posting.MaxRefBytes {
-		if s.Found, err = client.WithRef(ctx, s.Name, s.FoundBefore, postingsPerPage+1); awaitsUpgrade(err, "FIND") {
-			err = nil
-		} else if err != nil {
+		if s.Found, err = client.WithRef(ctx, s.Name, s.FoundBefore, postingsPerPage+1); !awaitsUpgrade(err, "FIND") && s.unlessWithheld(err) != nil {
 			return err
 		}
 		s.Found, s.FoundOlder = onePage(s.Found)
@@ -103,9 +129,17 @@ func (s *search) run(ctx context.Context, client *ledgerclient.Client) (err erro
 		if end := slices.IndexFunc(s.Postings, func(p ledgerclient.Posting) bool { return p.ID != s.Name }); end >= 0 {
 			s.Postings = s.Postings[:end]
 		}
-		if redis.HasErrorPrefix(err, "TRIMMED") { // a hold can outlive its first posting
-			return nil
+		if !redis.HasErrorPrefix(err, "TRIMMED") { // a hold can outlive its first posting
+			return s.unlessWithheld(err)
 		}
+	}
+	return nil
+}
+
+// unlessWithheld passes an error on, unless the viewer's --read forbids that part of the page, which is then left out.
+func (s *search) unlessWithheld(err error) error {
+	if redis.HasErrorPrefix(err, "NOPERM this user may read") || redis.HasErrorPrefix(err, "NOPERM this user may not read") {
+		s.withheld, err = true, nil
 	}
 	return err
 }

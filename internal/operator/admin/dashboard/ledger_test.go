@@ -39,7 +39,7 @@ func TestTheSearchSendsNoSecretToTheGateway(t *testing.T) {
 	request.SetBasicAuth(viewer.Name, viewer.Secret)
 	go func() {
 		defer gateway.Close()
-		serveLedger(httptest.NewRecorder(), request, &adminrpc.Client{Cluster: c, Access: adminrpc.AsUser(trust, c.ID, users.Login{})})
+		serveLedger(httptest.NewRecorder(), request, &adminrpc.Client{Cluster: c, Access: adminrpc.AsUser(trust, c.ID, users.Login{})}, nil)
 	}()
 	conn, err := gateway.Accept()
 	must(err)

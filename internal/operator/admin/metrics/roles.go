@@ -86,7 +86,7 @@ func (s sink) leader(layout *cluster.Cluster, log *logapi.Status) {
 	s.gauge("cluster_id_retention_differing_processes", "Processes whose cluster file has another id_retention.", float64(len(log.IDRetention.Differing)))
 	s.gauge("cluster_posting_retention_seconds", "How long postings are kept.", log.PostingRetention.Seconds)
 	s.gauge("cluster_posting_retention_differing_processes", "Processes whose cluster file has another posting_retention.", float64(len(log.PostingRetention.Differing)))
-	s.flag("cluster_expiry_paused", "Whether no hold expires, after a restore or a forced recovery.", log.ExpiryPaused)
+	s.flag("cluster_expiry_paused", "Whether no hold expires, during an import or after a restore or a forced recovery.", log.ExpiryPaused)
 	s.scrub(log)
 	coming := 0
 	for _, move := range log.Moves {

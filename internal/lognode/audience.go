@@ -1,0 +1,104 @@
+package lognode
+
+import (
+	"cmp"
+	"maps"
+	"sync"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lognode/operator"
+	"holdout/internal/voting/quorum"
+	"holdout/internal/wire"
+)
+
+// audience is which sites each gateway last said that it cannot hear.
+type audience struct {
+	mu       sync.Mutex
+	gateways map[cluster.Process]hearing
+}
+
+type hearing struct {
+	unheard    quorum.HostSet
+	writesLate bool
+	callers    wire.Callers
+	window     wire.Window
+	until      time.Duration // when the gateway is no longer taken to run
+}
+
+func (a *audience) observe(now time.Duration, gateway cluster.Process, hello *wire.Hello) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.gateways == nil {
+		a.gateways = map[cluster.Process]hearing{}
+	}
+	a.gateways[gateway] = hearing{hello.Unheard, hello.WritesLate, hello.Callers, hello.Window, now + operator.GatewaySilence}
+}
+
+// callersBeside gives the hosts that use the other gateways.
+func (a *audience) callersBeside(now time.Duration, asker cluster.Process) (all wire.Callers) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for gateway, h := range a.gateways {
+		if gateway != asker && now < h.until {
+			all = all.And(h.callers)
+		}
+	}
+	return all
+}
+
+// largestWindow lets a gateway see that it gets far less than another.
+func (a *audience) largestWindow(now time.Duration) (largest wire.Window) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, h := range a.gateways {
+		if now < h.until && cmp.Or(cmp.Compare(h.window.Bytes, largest.Bytes), cmp.Compare(h.window.Delay, largest.Delay)) > 0 {
+			largest = h.window
+		}
+	}
+	return largest
+}
+
+// writesAreLate reports whether some gateway last said so.
+func (a *audience) writesAreLate(now time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, h := range a.gateways {
+		if now < h.until && h.writesLate {
+			return true
+		}
+	}
+	return false
+}
+
+// hears reports whether some gateway is in touch with a site, in both directions.
+func (a *audience) hears(now time.Duration, site quorum.Host) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, h := range a.gateways {
+		if now < h.until && !h.unheard.Has(site) {
+			return true
+		}
+	}
+	return false
+}
+
+// deaf reports whether a gateway last said that it cannot hear a site.
+func (a *audience) deaf(gateway cluster.Process, site quorum.Host) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.gateways[gateway].unheard.Has(site)
+}
+
+// listeners gives the gateways that are in touch with a site in both directions.
+func (a *audience) listeners(now time.Duration, site quorum.Host) (gateways []cluster.Process) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.gateways, func(_ cluster.Process, h hearing) bool { return now >= h.until })
+	for gateway, h := range a.gateways {
+		if !h.unheard.Has(site) {
+			gateways = append(gateways, gateway)
+		}
+	}
+	return gateways
+}
