@@ -31,7 +31,7 @@ We later compared Go's versions with the OSV records in a copy of `golang/vulndb
 | 7038, in decoding JSON | not affected | affected |
 | 6848 to 6858, in the toolchain's handling of cgo and the linker | affected | affected |
 
-Go 1.27.3 was the only later version that could be had, so releases and `.ci/run` now use it. Go 1.27.5 fixes the rest. The `go` line stays at 1.26.8, so that a machine with only that version still builds Holdout.
+Go 1.27.3 was the only later version that could be had, so releases and `.ci/run` now use it. Go 1.27.5 fixes the rest. The `go` line first stayed at 1.26.8, so that a machine with only that version still built Holdout. A review then ran `govulncheck` on such a build, and found 13 of the advisories reached, so the line is now 1.27.3. A machine with an older Go and `GOTOOLCHAIN=local` must name the version, as the README does.
 The list of licences had depended on the folders that Go vendors, which differ between the two. It now names Go's licences once.
 
 Index: security | what was checked for known flaws, and what could not be

@@ -1,6 +1,6 @@
 module holdout/bench/etcd
 
-go 1.26.8
+go 1.27.3
 
 require (
 	go.etcd.io/etcd/api/v3 v3.7.4

@@ -1,7 +1,7 @@
 // This module only pins go-ycsb, for bench/others.
 module holdout/bench/ycsb
 
-go 1.26.8
+go 1.27.3
 
 tool github.com/pingcap/go-ycsb/cmd/go-ycsb
 
