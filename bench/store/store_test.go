@@ -16,7 +16,7 @@ import (
 	"holdout/internal/lab/ports"
 )
 
-func TestMain(m *testing.M) { demotest.Main(m) }
+func TestMain(m *testing.M) { demotest.MainOfOneCluster(m) }
 
 // The phase is run for its figures, which it sets only if every answer was right. A busy machine may fail to carry the rate.
 func TestASmallPhaseFillsItsRows(t *testing.T) {

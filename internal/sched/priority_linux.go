@@ -15,11 +15,15 @@ var firstNice = sync.OnceValue(func() int {
 	return 20 - inverted
 })
 
-// RaisePriority asks Linux to run this process before others. It is only a request, which needs root or a raised RLIMIT_NICE.
-func RaisePriority() {
-	nice := min(firstNice(), highNice)
-	forEachThread(func(thread int) { _ = unix.Setpriority(unix.PRIO_PROCESS, thread, nice) })
+// RaisePriority asks Linux to run a process before others. It is only a request, which needs root or a raised RLIMIT_NICE.
+func RaisePriority(process int) { setPriority(process, min(firstNice(), highNice)) }
+
+// RestorePriority gives a process the priority with which this one was started.
+func RestorePriority(process int) { setPriority(process, firstNice()) }
+
+func setPriority(process, nice int) {
+	forEachThread(process, func(thread int) { _ = unix.Setpriority(unix.PRIO_PROCESS, thread, nice) })
 }
 
-// RestorePriority undoes RaisePriority for the caller's thread, which must be locked, and so for any process that it starts.
-func RestorePriority() { _ = unix.Setpriority(unix.PRIO_PROCESS, 0, firstNice()) }
+// RestoreThreadPriority undoes RaisePriority for the caller's thread, which must be locked, and so for any process that it starts.
+func RestoreThreadPriority() { _ = unix.Setpriority(unix.PRIO_PROCESS, 0, firstNice()) }

@@ -18,7 +18,10 @@ func TakeShortTurns() {}
 func UseKernelTimer() {}
 
 // RaisePriority does nothing on macOS, where a child would inherit the priority of the whole process.
-func RaisePriority() {}
+func RaisePriority(process int) {}
 
 // RestorePriority has nothing to undo.
-func RestorePriority() {}
+func RestorePriority(process int) {}
+
+// RestoreThreadPriority has nothing to undo.
+func RestoreThreadPriority() {}

@@ -24,14 +24,14 @@ const (
 // This needs no privilege. It is only a request, which kernels before 6.12 ignore.
 func TakeShortTurns() {
 	if runtime.NumCPU() >= minCores {
-		forEachThread(shorten)
+		forEachThread(os.Getpid(), shorten)
 	}
 }
 
 // forEachThread changes something that a new thread inherits, so only one that is made during a pass can be missed by it.
-func forEachThread(change func(thread int)) {
+func forEachThread(process int, change func(thread int)) {
 	for asked, again := map[string]bool{}, true; again; {
-		threads, _ := os.ReadDir("/proc/self/task")
+		threads, _ := os.ReadDir(threadsOf(process))
 		again = false
 		for _, thread := range threads {
 			if id, err := strconv.Atoi(thread.Name()); err == nil && !asked[thread.Name()] {
@@ -40,6 +40,14 @@ func forEachThread(change func(thread int)) {
 			}
 		}
 	}
+}
+
+// threadsOf names this process as "self", which is right even where /proc belongs to another pid namespace.
+func threadsOf(process int) string {
+	if process == os.Getpid() {
+		return "/proc/self/task"
+	}
+	return "/proc/" + strconv.Itoa(process) + "/task"
 }
 
 // shorten leaves alone a thread that an operator has given another policy.

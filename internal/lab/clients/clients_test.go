@@ -16,7 +16,7 @@ import (
 	"holdout/internal/lab/ports"
 )
 
-func TestMain(m *testing.M) { demotest.Main(m) }
+func TestMain(m *testing.M) { demotest.MainOfOneCluster(m) }
 
 // gateway is where a test's programs connect.
 type gateway struct{ host, port string }

@@ -139,7 +139,7 @@ func sweepFrom(t *testing.T, first uint64, plot Plot, size int, mustHappen map[s
 	} else if schedules == 0 {
 		schedules = max(2, size**scale)
 	}
-	sweep := Sweep{Binary: os.Args[0], Test: t.Name(), Workers: *workers, Traces: *traces, KeepAll: *keep}
+	sweep := Sweep{Binary: os.Args[0], Test: t.Name(), Workers: *workers, Traces: filepath.Join(*traces, t.Name()), KeepAll: *keep}
 	var tally Tally
 	for o := range sweep.Run(t.Context(), Seeds(first, schedules)) {
 		if tally.Add(o); o.Check != "" {

@@ -49,7 +49,7 @@ func startChild(cmd *exec.Cmd, logFile string, disk *disks.Disk) (*child, error)
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // for good: a thread that was put on a disk must not be used again
-		sched.RestorePriority()
+		sched.RestoreThreadPriority()
 		if disk != nil {
 			detach, err := disk.Attach()
 			if err != nil {

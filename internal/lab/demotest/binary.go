@@ -8,17 +8,22 @@ package demotest
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"holdout/internal/format"
+	"holdout/internal/lab/cores"
+	"holdout/internal/lab/spawn"
 )
 
 // Patience bounds every wait. It is far above what anything takes, so that a slow
@@ -30,9 +35,35 @@ var (
 	linkerFlags string
 )
 
-// Main runs the tests, and removes the binary that they built.
+// Main runs the tests, and removes the binary that they built. The package has every core that it may use
+// to itself, and runs only as many tests at once as those cores can carry clusters.
 func Main(m *testing.M) {
-	var err error
+	limitParallelTests(max(1, runtime.NumCPU()/coresOfACluster))
+	runOnCores(m, runtime.NumCPU())
+}
+
+// MainOfOneCluster is Main for a package whose tests run one cluster at a time. It leaves the other cores to other packages.
+func MainOfOneCluster(m *testing.M) { runOnCores(m, coresOfACluster+coresOfItsClients) }
+
+const (
+	// An idle cluster uses about one core. When it had no more, its own links looked lossy and its backups crawled.
+	coresOfACluster   = 2
+	coresOfItsClients = 2
+)
+
+func limitParallelTests(most int) {
+	flag.Parse()
+	if parallel := flag.Lookup("test.parallel").Value; parallel.(flag.Getter).Get().(int) > most {
+		parallel.Set(strconv.Itoa(most))
+	}
+}
+
+func runOnCores(m *testing.M, count int) {
+	release, err := cores.Take(count)
+	if err != nil {
+		panic(err)
+	}
+	defer release()
 	if buildDir, err = os.MkdirTemp("", "holdout-test-"); err != nil {
 		panic(err)
 	}
@@ -94,9 +125,12 @@ func buildIn(dir, name string, flags ...string) (binary string, err error) {
 		return "", err
 	}
 	binary = filepath.Join(dir, name)
-	args := slices.Concat([]string{"build", "-C", root, "-o", binary}, flags, []string{"./cmd/" + name})
-	if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building %s: %w\n%s", name, err, output)
+	// The compiler gives way to the clusters of other tests.
+	compiler := exec.Command("nice", slices.Concat([]string{"go", "build", "-C", root, "-o", binary}, flags, []string{"./cmd/" + name})...)
+	var output bytes.Buffer
+	compiler.Stdout, compiler.Stderr = &output, &output
+	if err := spawn.Run(compiler); err != nil {
+		return "", fmt.Errorf("building %s: %w\n%s", name, err, &output)
 	}
 	return binary, nil
 }

@@ -56,6 +56,7 @@ func New(t testing.TB) *Demo {
 	t.Helper()
 	Binary(t) // before the ports are held
 	d := &Demo{Dir: filepath.Join(t.TempDir(), "demo"), BasePort: ports.Reserve(t), t: t}
+	KeepLogsOfFailure(t, d.Dir)
 	t.Cleanup(d.finish)
 	return d
 }
@@ -69,6 +70,7 @@ func (d *Demo) Args(flags ...string) []string {
 func (d *Demo) Start(flags ...string) {
 	d.t.Helper()
 	d.child, d.stopped = startChild(d.t, d.command(d.Args(flags...)...)), false
+	go keepLinksFirst(d.child)
 	Await(d.t, "the demo to take writes", func() error {
 		if d.child.Ended() {
 			d.t.Fatal("the demo ended")
@@ -264,13 +266,18 @@ func (d *Demo) must(err error) {
 	}
 }
 
-// finish stops the demo. After a failure it shows the logs, which go with the folder.
+// finish stops the demo. After a failure it shows the end of each log, and keeps them whole, with every process's stacks.
 func (d *Demo) finish() {
 	if d.child == nil {
 		return
 	}
 	if d.child.Ended() && !d.stopped {
 		d.t.Errorf("the demo ended by itself: %v", d.child.ProcessState)
+	}
+	var waits string
+	if d.t.Failed() && !d.child.Ended() {
+		waits = waitsForCores(d.child.Process.Pid)
+		demo.QuitServers(d.Dir)
 	}
 	d.Stop(syscall.SIGTERM)
 	files, _ := filepath.Glob(filepath.Join(d.Dir, "logs", "*"))
@@ -282,10 +289,11 @@ func (d *Demo) finish() {
 				d.t.Errorf("%s has %s%.4000s", filepath.Base(file), alarm, rest)
 			}
 		}
-		lines := slices.Collect(strings.Lines(string(text)))
+		beforeStacks, _, _ := strings.Cut(string(text), "SIGQUIT: quit")
+		lines := slices.Collect(strings.Lines(beforeStacks))
 		fmt.Fprintf(&tails, "--- %s\n%s", filepath.Base(file), strings.Join(lines[max(0, len(lines)-15):], ""))
 	}
 	if d.t.Failed() {
-		d.t.Logf("the demo printed:\n%s%s", d.Output(), &tails)
+		d.t.Logf("%sthe demo printed:\n%s%s", waits, d.Output(), &tails)
 	}
 }

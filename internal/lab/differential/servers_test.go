@@ -21,7 +21,7 @@ type servers struct {
 	gateways map[string]endpoint
 }
 
-func TestMain(m *testing.M) { demotest.Main(m) }
+func TestMain(m *testing.M) { demotest.MainOfOneCluster(m) }
 
 // TestAgainstRedis starts one cluster for all its parts, which keep to keys of their own.
 func TestAgainstRedis(t *testing.T) {

@@ -65,6 +65,7 @@ func runShortOn(t *testing.T, binary func(testing.TB) string, seed uint64, v Var
 	}
 	cores := float64(coresOfAShare)
 	o.Load.WriteRate, o.Load.ReadRate, o.Load.Accounts = 50*cores, 200*cores, 1000
+	demotest.KeepLogsOfFailure(t, o.Demo.Dir)
 	result, err := Run(t.Context(), v, o)
 	if errors.Is(err, disks.ErrUnsupported) {
 		t.Skip(err)

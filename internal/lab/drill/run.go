@@ -71,11 +71,15 @@ func Run(ctx context.Context, v Variant, o Options) (*Result, error) {
 			return nil, err
 		}
 	}
+	defer linksPriority.count(&linksPriority.drills)()
 	d, err := demo.Start(servers)
 	if err != nil {
 		return nil, err
 	}
 	result, err := runOn(ctx, d, v, o)
+	if (err != nil || !result.Passed) && ctx.Err() == nil {
+		demo.QuitServers(o.Demo.Dir)
+	}
 	d.Close()
 	if err != nil || !result.Passed {
 		return result, err
@@ -105,7 +109,9 @@ func runOn(ctx context.Context, d *demo.Demo, v Variant, o Options) (*Result, er
 	result.Length = s.Now()
 	s.logf("auditing")
 	s.watch.stop()
+	audited := linksPriority.count(&linksPriority.audits)
 	result.Findings = trial.Finish()
+	audited()
 	if s.stalls != nil { // only now, since the last requests may have met a stall
 		s.stalls.Stop()
 	}

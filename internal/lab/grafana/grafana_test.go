@@ -18,7 +18,7 @@ import (
 
 const root = "../../.."
 
-func TestMain(m *testing.M) { demotest.Main(m) }
+func TestMain(m *testing.M) { demotest.MainOfOneCluster(m) }
 
 func must(t *testing.T, err error) {
 	t.Helper()

@@ -14,7 +14,7 @@ import (
 	"holdout/internal/lab/load"
 )
 
-func TestMain(m *testing.M) { demotest.Main(m) }
+func TestMain(m *testing.M) { demotest.MainOfOneCluster(m) }
 
 // Each bug is planted at one gateway of a real cluster. The named checks must all
 // catch it: those in during while the load runs, and those in atEnd by the verdict.

@@ -32,8 +32,12 @@ func In(changelog []byte) (releases []Release) {
 	return releases
 }
 
+// BuiltVariable names the environment variable for a folder in which COMMIT/holdout is already built.
+// With it, no compiler runs beside the clusters of a test.
+const BuiltVariable = "HOLDOUT_RELEASES"
+
 // Find gives the path of a binary. The name is that of a file, or else of a release
-// or a commit, which is then built in the empty folder scratch.
+// or a commit, which is then built in the empty folder scratch, unless BuiltVariable has it.
 func Find(ctx context.Context, name, scratch string) (binary string, err error) {
 	if info, err := os.Stat(name); err == nil && !info.IsDir() {
 		return filepath.Abs(name)
@@ -46,6 +50,11 @@ func Find(ctx context.Context, name, scratch string) (binary string, err error) 
 	for _, r := range In(changelog) {
 		if r.Name == name {
 			name = r.Commit
+		}
+	}
+	if folder := os.Getenv(BuiltVariable); folder != "" {
+		if built, err := exec.LookPath(filepath.Join(folder, name, "holdout")); err == nil {
+			return built, nil
 		}
 	}
 	if scratch, err = filepath.Abs(scratch); err != nil {

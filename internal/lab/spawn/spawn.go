@@ -12,6 +12,8 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
+
+	"holdout/internal/sched"
 )
 
 var starter = sync.OnceValue(func() chan<- func() {
@@ -19,6 +21,7 @@ var starter = sync.OnceValue(func() chan<- func() {
 	go func() {
 		runtime.LockOSThread()
 		for job := range jobs {
+			sched.RestoreThreadPriority() // a raised priority is for this process alone
 			job()
 		}
 	}()

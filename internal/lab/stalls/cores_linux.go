@@ -4,6 +4,8 @@ import (
 	"runtime"
 
 	"golang.org/x/sys/unix"
+
+	"holdout/internal/sched"
 )
 
 func usableCores() (cores []int, err error) {
@@ -20,6 +22,7 @@ func usableCores() (cores []int, err error) {
 // pinTo binds the calling goroutine to a core for good. Its thread ends with it.
 func pinTo(core int) error {
 	runtime.LockOSThread()
+	sched.RestoreThreadPriority() // so that it waits for the core as long as a server would
 	var set unix.CPUSet
 	set.Set(core)
 	return unix.SchedSetaffinity(0, &set)

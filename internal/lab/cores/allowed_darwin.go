@@ -1,0 +1,5 @@
+package cores
+
+import "runtime"
+
+func allowed() []int { return firstCores(runtime.NumCPU()) }
