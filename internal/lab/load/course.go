@@ -18,8 +18,8 @@ const (
 	// minPause is the shortest time without an acknowledged write that is reported.
 	minPause = 200 * time.Millisecond
 
-	// Latencies are counted in classes that each end 4% higher, from 1 ms to 4 s and over.
-	classesPerDoubling, classes = 16, 12*16 + 2
+	// Latencies are counted in classes that each end 4% higher, from 1 ms up.
+	classesPerDoubling = 16
 )
 
 // course is what became of the writes, or the reads, at one entry point, step by step.
@@ -27,8 +27,9 @@ type course []moment
 
 // moment has exported fields only so that it can be stored.
 type moment struct {
-	// Latencies are of the requests that fell due in the step. One that was given up is in the last class.
-	Latencies [classes]uint32
+	// Latencies are of the requests that fell due in the step, up to the highest class that has any.
+	// One that was given up counts as longestWait.
+	Latencies []uint32
 	// First and Last are of the answers that came in the step, or 0.
 	First, Last time.Duration
 }
@@ -41,9 +42,25 @@ func (c *course) at(when time.Duration) *moment {
 }
 
 func (c *course) record(r *Request) {
-	class := math.Ceil(math.Log2(max(milliseconds(r.Done-r.Due), 1)) * classesPerDoubling)
-	c.at(r.Due).Latencies[min(int(class), classes-1)]++
+	c.at(r.Due).count(r.Done - r.Due)
 	c.at(r.Done).answeredBetween(r.Done, r.Done)
+}
+
+func (m *moment) count(latency time.Duration) {
+	class := int(math.Ceil(math.Log2(max(milliseconds(latency), 1)) * classesPerDoubling))
+	m.makeRoomFor(class + 1)
+	m.Latencies[class]++
+}
+
+func (m *moment) addLatencies(other moment) {
+	m.makeRoomFor(len(other.Latencies))
+	for class, count := range other.Latencies {
+		m.Latencies[class] += count
+	}
+}
+
+func (m *moment) makeRoomFor(classes int) {
+	m.Latencies = append(m.Latencies, make([]uint32, max(0, classes-len(m.Latencies)))...)
 }
 
 func (m *moment) answeredBetween(first, last time.Duration) {
@@ -57,9 +74,7 @@ func (c *course) add(other course) {
 	for n := range other {
 		m := c.at(time.Duration(n) * step)
 		m.answeredBetween(other[n].First, other[n].Last)
-		for class, count := range other[n].Latencies {
-			m.Latencies[class] += count
-		}
+		m.addLatencies(other[n])
 	}
 }
 

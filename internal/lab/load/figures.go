@@ -103,7 +103,7 @@ func (f *figures) recordGivenUp(r *Request, from, to time.Duration) {
 	defer f.mu.Unlock()
 	measured, _ := f.of(r.Kind)
 	if f.withCourse {
-		measured.Course.at(r.Due).Latencies[classes-1]++
+		measured.Course.at(r.Due).count(longestWait)
 	}
 	if from <= r.Due && r.Due < to {
 		measured.GivenUp++

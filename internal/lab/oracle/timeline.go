@@ -225,5 +225,8 @@ func quantile(waits *[waitClasses]int64, total int64, share float64) time.Durati
 	for seen := waits[0]; float64(seen) < share*float64(total); seen += waits[class] {
 		class++
 	}
+	if class == waitClasses-1 { // which has no end
+		return math.MaxInt64
+	}
 	return time.Duration(math.Exp2(float64(class)/classesPerDoubling) * float64(time.Millisecond))
 }

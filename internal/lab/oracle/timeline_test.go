@@ -122,6 +122,15 @@ func (t *Trial) attempt(n int, gap time.Duration, attempt int) {
 }
 
 // Every write is a retry and none is ever replayed, which is the worst case.
+func TestAQuantileBeyondTheLastClassIsNotTooLow(t *testing.T) {
+	const wait = 10 * time.Minute
+	timeline := newTimeline([]string{"nyc"})
+	timeline.record(&load.Request{Entry: "nyc", Done: wait})
+	if f := timeline.Writes(Span{0, time.Second}); f.P99 != wait {
+		t.Errorf("one wait of %v has a p99 of %v", wait, f.P99)
+	}
+}
+
 func TestAnHourTakesLittleMemory(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.GC()
