@@ -56,19 +56,29 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		wantBroken(t, trial.Finish(), finder{OneLeader, "tickets"}, finder{OneLeader, "sides"}, finder{NeverGuess, "refusal"})
 	})
 	t.Run("the ledger's rules", func(t *testing.T) { testTheBooks(t, d) })
-	t.Run("no bug", func(t *testing.T) {
+	t.Run("a second outcome of a POST", func(t *testing.T) {
 		t.Parallel()
-		trial := beginWith(t, d, truth)
-		awaitTickets(t, trial, 1000)
-		for _, v := range trial.Finish().Verdicts[:OneLeader] {
-			if v.Ruling != Kept {
-				t.Errorf("an honest proxy got %+v", v)
-			}
-		}
+		trial := beginWith(t, d, aboutPosts(answerRepeatsAnew()), withReferences)
+		awaitFinders(t, trial, finder{Linearizable, "replay"})
+		wantBroken(t, trial.Finish(), finder{Linearizable, "replay"})
 	})
+	for name, changes := range map[string][]func(*load.Options){"no bug": nil, "no bug with references": {withReferences}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			trial := beginWith(t, d, truth, changes...)
+			awaitTickets(t, trial, 1000)
+			for _, v := range trial.Finish().Verdicts[:OneLeader] {
+				if v.Ruling != Kept {
+					t.Errorf("an honest proxy got %+v", v)
+				}
+			}
+		})
+	}
 }
 
-func beginWith(t *testing.T, d *demotest.Demo, tell lie) *Trial {
+func withReferences(o *load.Options) { o.Refs, o.Limits = true, true }
+
+func beginWith(t *testing.T, d *demotest.Demo, tell lie, changes ...func(*load.Options)) *Trial {
 	options := load.DefaultOptions()
 	options.Prefix, options.Accounts, options.WriteRate, options.ReadRate = "load:"+t.Name()+":", 40, 30, 90
 	options.Patience = demotest.Patience
@@ -78,6 +88,9 @@ func beginWith(t *testing.T, d *demotest.Demo, tell lie) *Trial {
 			gateway = liar(t, gateway, tell)
 		}
 		options.Gateways = append(options.Gateways, gateway)
+	}
+	for _, change := range changes {
+		change(&options)
 	}
 	trial, err := Begin(t.Context(), options)
 	if err != nil {
@@ -138,6 +151,25 @@ func wantBroken(t *testing.T, findings Findings, finders ...finder) {
 
 func isLoadTransfer(cmd command) bool {
 	return cmd[0] == "TRANSFER" && strings.HasPrefix(cmd[2].(string), "load:")
+}
+
+// aboutPosts tells a lie about transfers to a load that sends each as `POST id REF ref LEGS from to amount`.
+func aboutPosts(tell lie) lie {
+	return func(post command, ask func(command) any) any {
+		if len(post) != 8 || post[0] != "POST" || !strings.HasPrefix(post[5].(string), "load:") {
+			return tell(post, ask)
+		}
+		answer := tell(command{"TRANSFER", post[1], post[5], post[6], post[7]}, func(cmd command) any {
+			if cmd[0] != "TRANSFER" || cmd[1] != post[1] {
+				return ask(cmd)
+			}
+			return balanceIn(ask(post))
+		})
+		if _, refused := answer.(refusal); refused {
+			return answer
+		}
+		return []any{"balance", shown(answer)}
+	}
 }
 
 // loseOneTransfer gives the very answer that the transfer would have earned.
