@@ -56,7 +56,7 @@ func TestDrainAndHandOver(t *testing.T) {
 		changes.willRemove(leader)
 		operate(t, d, "drain --yes "+leader, "Without "+leader)
 		voters, drained = without(voters, leader), append(drained, leader)
-		if s := d.Status(); slices.Contains(s.Voters, leader) {
+		if s := d.StatusFromLeader(); slices.Contains(s.Voters, leader) {
 			t.Fatalf("%s was drained, and yet:\n%v", leader, s)
 		}
 		changes.expect(len(drained))

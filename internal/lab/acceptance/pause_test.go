@@ -39,7 +39,7 @@ func sendTheLostCaptureAgain(t *testing.T, d *demotest.Demo) {
 	expectError(t, client, "TRANSFER dear alice bob 41", "NOFUNDS")
 	expect(t, client, "TRANSFER later alice bob 40", 0)
 	expectError(t, client, "CAPTURE abandoned", "SETTLED")
-	if warnsOf(d.Status(), "HoldoutExpiryPaused") {
+	if warnsOf(d.StatusFromLeader(), "HoldoutExpiryPaused") {
 		t.Error("status still warns")
 	}
 }
