@@ -106,4 +106,24 @@ Neither run was green. The first found a command in the manual that lacked a new
 The acceptance lane ran as many clusters as it has cores, and came to use 82 to 85% of those, beside the sweeps. Four different tests then failed in two runs, and none with a wrong answer. A round of traffic took 0.6 s, a leader missed a status, a backup of nearly no data took over 90 s, and a fifth of the probes on the loopback network were late, so that status saw no site to spare.
 The lane now runs half as many at once. That changes no test. On ten cores beside niced busy loops, both steps then passed once, in 469 and 515 s, against 469 to 692 s before.
 
+## Clusters get cores of their own
+
+That was not enough: two of four later runs failed with no wrong answer, the last in `TestOlderFoldersAreRaisedBesideOldVotersThatRunOn`. A model that reviewed the plan found that it broke its own rule. Two packages of eight parallel tests each put up to 16 clusters on eight cores, with up to 41 threads of sweeps beneath them, and the tests of upgrades compiled old releases there.
+That test also runs the demo of 1.1.0, whose link simulator [has no priority](bug-busy-cores-look-like-bad-links.md). This is the likeliest cause, and is not proved, since the logs were gone. The aim of 15 minutes is withdrawn, and a run may take 35. No test's limits, timing, workload or seed changed.
+
+| change | why this way |
+|---|---|
+| A package takes its cores through lock files (package `cores`), and runs one test for each two. One with a single cluster takes four. | We first designed a token for each test. But a test with parallel subtests gives up its place in `-parallel` and keeps its cluster, so tests that wait for tokens can fill every place, and deadlock. |
+| The cores are counted, and clusters are not pinned to them. | Servers choose their threads and time slices by the cores that they see, so pinning would test another configuration. |
+| Cores 0 to 17 run clusters only. A lane that ends gives its cores to the sweeps. | The sweeps then have 14 cores for most of the run, so their `nice` values rose to keep about the same weight beneath the other lanes. |
+| The harness raises every demo's process twice a second, and puts its servers back. | An old demo's servers inherit its priority at each restart. |
+| A drill raises its own process, except during any audit. | Go cannot raise some goroutines only, so the drill's clients rise too, as if they had a machine of their own. An audit at that priority could starve the drill beside it. The probes for stalls keep the servers' priority. |
+| The gate builds each release once, and starts no cluster. | The golden folders' clusters had run there, beside the compilers. |
+| A failed cluster's servers get SIGQUIT, and their whole logs are kept. The test prints how long each waited for a core. | Five failures and a panic are unexplained for want of this. Each sweep also has its own folder of traces, since their seeds had the same file names. |
+
+Without the right to raise a priority, `.ci/run` says so in its summary, and does not fail: a run that passes without it has shown no less.
+The clusters of `word_test.go` still have no priority for their links. Those run in the process of all acceptance tests, which would rise with them.
+
+From the last run's 41,000 s of CPU we estimate 26 minutes: 130 s for the gate, about 1,150 s for the lanes of clusters, and 250 s more for the sweeps on all cores.
+
 Index: how it is tested | what the suite costs, which tests may share cores with the sweeps, and what smaller lanes would have left unchecked

@@ -3,7 +3,6 @@ package labcmd
 import (
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -13,7 +12,6 @@ import (
 	"holdout/internal/cluster/demodir"
 	"holdout/internal/lab/demo"
 	"holdout/internal/operator/backup"
-	"holdout/internal/sched"
 )
 
 func DemoCommand() *cobra.Command {
@@ -51,8 +49,7 @@ data that it finds in its folder, and runs until it is interrupted.`,
 			}
 			// The link simulator runs here. More threads would only wake each other.
 			runtime.GOMAXPROCS(max(1, runtime.GOMAXPROCS(0)/8))
-			// A real network does not wait for the servers' cores. One that did would be a bad network: see journal/bug-busy-cores-look-like-bad-links.md.
-			sched.RaisePriority(os.Getpid())
+			defer demo.PutLinksFirst()()
 			return demo.Run(cmd.Context(), options, cmd.OutOrStdout())
 		},
 	}

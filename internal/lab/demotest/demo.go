@@ -274,7 +274,7 @@ func (d *Demo) finish() {
 	if d.child.Ended() && !d.stopped {
 		d.t.Errorf("the demo ended by itself: %v", d.child.ProcessState)
 	}
-	var waits string
+	printed, waits := d.Output(), "" // from before the servers are made to quit
 	if d.t.Failed() && !d.child.Ended() {
 		waits = waitsForCores(d.child.Process.Pid)
 		demo.QuitServers(d.Dir)
@@ -294,6 +294,6 @@ func (d *Demo) finish() {
 		fmt.Fprintf(&tails, "--- %s\n%s", filepath.Base(file), strings.Join(lines[max(0, len(lines)-15):], ""))
 	}
 	if d.t.Failed() {
-		d.t.Logf("%sthe demo printed:\n%s%s", waits, d.Output(), &tails)
+		d.t.Logf("%sthe demo printed:\n%s%s", waits, printed, &tails)
 	}
 }

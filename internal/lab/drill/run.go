@@ -71,7 +71,7 @@ func Run(ctx context.Context, v Variant, o Options) (*Result, error) {
 			return nil, err
 		}
 	}
-	defer linksPriority.count(&linksPriority.drills)()
+	defer demo.PutLinksFirst()()
 	d, err := demo.Start(servers)
 	if err != nil {
 		return nil, err
@@ -109,7 +109,7 @@ func runOn(ctx context.Context, d *demo.Demo, v Variant, o Options) (*Result, er
 	result.Length = s.Now()
 	s.logf("auditing")
 	s.watch.stop()
-	audited := linksPriority.count(&linksPriority.audits)
+	audited := demo.YieldToServers()
 	result.Findings = trial.Finish()
 	audited()
 	if s.stalls != nil { // only now, since the last requests may have met a stall
