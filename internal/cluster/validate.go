@@ -31,8 +31,8 @@ func (c *Cluster) Validate() error {
 	if c.Import && c.RestoredFrom != "" {
 		v.fail("a cluster begins with an import or from a backup, but not both; one from a backup is importing if its backup was")
 	}
-	if c.Import && c.Format < format.Fifth {
-		v.fail("import needs format = %d or later", format.Fifth)
+	if c.Import && c.Format < format.Sixth {
+		v.fail("import needs format = %d or later", format.Sixth)
 	}
 	if len(c.Sites) == 0 {
 		v.fail("there is no [[site]]")

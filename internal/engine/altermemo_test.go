@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/format"
 	"holdout/internal/posting"
 )
 
@@ -31,10 +32,10 @@ func TestARefusedALTERKeepsItsMemo(t *testing.T) {
 	w.expectPairs("LOOKUP x", "reason=NOTEMPTY memo=fraud")
 }
 
-func TestAMemoAloneIsNoALTERAndAMemoWaitsForFormat9(t *testing.T) {
+func TestAMemoAloneIsNoALTERAndAMemoWaitsForFormat10(t *testing.T) {
 	w := newCardBank(t)
 	w.expectBadInput("needs FLOOR", "ALTER x a MEMO why")
 	w.expectBadInput("memo", "ALTER x a FLOOR 1 MEMO "+strings.Repeat("m", posting.MaxMemoBytes+1))
 	w.expectBadInput("MEMO", "ALTER x a FLOOR 1 MEMO", "ALTER x a MEMO a FLOOR 1 MEMO b")
-	expectToWaitForFormat9(t, "MEMO", "ALTER x a FLOOR 1 MEMO why")
+	expectToWaitFor(t, format.Sixth, "MEMO", "ALTER x a FLOOR 1 MEMO why")
 }

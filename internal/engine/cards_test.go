@@ -266,13 +266,19 @@ func TestBadOptionsOfCardsAreNamed(t *testing.T) {
 	w.expectBadInput("DRAWS", "POST x DRAWS LEGS a b 1", "POST x HOLD h DRAWS LEGS a b 1", "POST x REFUND h DRAWS DRAWS LEGS b a 1")
 }
 
-// expectToWaitForFormat9 checks a command at a gateway, and in a script, which no gateway can check.
 func expectToWaitForFormat9(t *testing.T, name, line string) {
-	w := newBank(t, format.Fourth)
-	w.expectCode("", "HOLD h a b 50")
-	w.expectUndone(mustParse(t, line).By(nil, format.Fourth), "ERR", name+" needs format 9")
-	script, _ := Script([]byte(line), words("x h a b"), nil, false)
-	w.expectUndone(script, "ERR", name+" needs format 9")
+	expectToWaitFor(t, format.Fifth, name, line)
+}
+
+// expectToWaitFor checks a command at a gateway, and in a script, which no gateway can check.
+func expectToWaitFor(t *testing.T, needed format.Version, name, line string) {
+	for active := format.Oldest; active < needed; active++ {
+		w, refusal := newBank(t, active), fmt.Sprint(name, " needs format ", needed)
+		w.expectCode("", "HOLD h a b 50")
+		w.expectUndone(mustParse(t, line).By(nil, active), "ERR", refusal)
+		script, _ := Script([]byte(line), words("x h a b"), nil, false)
+		w.expectUndone(script, "ERR", refusal)
+	}
 }
 
 func TestCardsWaitForFormat9(t *testing.T) {

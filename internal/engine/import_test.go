@@ -19,7 +19,7 @@ const (
 func newImportingWorld(t *testing.T) *world {
 	w := newWorld(t)
 	w.last = Entry{}
-	w.failOverIn(format.Fifth)
+	w.failOverIn(format.Sixth)
 	w.x.BeginImporting()
 	w.commit()
 	return w
@@ -43,8 +43,8 @@ func (w *world) expectShown(line string, words ...string) {
 func TestOnlyAnImportWritesMoneyUntilExpiryIsResumed(t *testing.T) {
 	for name, event := range map[string]func(*world) *world{
 		"nothing":    func(w *world) *world { return w },
-		"a failover": func(w *world) *world { w.failOverIn(format.Fifth); return w },
-		"a recovery": func(w *world) *world { w.failOverIn(format.Fifth); w.x.EnterEra(1); return w },
+		"a failover": func(w *world) *world { w.failOverIn(format.Sixth); return w },
+		"a recovery": func(w *world) *world { w.failOverIn(format.Sixth); w.x.EnterEra(1); return w },
 		"a restore":  (*world).restored,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -65,7 +65,7 @@ func TestOnlyAnImportWritesMoneyUntilExpiryIsResumed(t *testing.T) {
 
 			w.x.ResumeExpiry()
 			w.sweep()
-			w.failOverIn(format.Fifth)
+			w.failOverIn(format.Sixth)
 			w.x.BeginImporting() // as a cluster file goes on saying
 			w.expect("TRANSFER t a b 1", "96")
 			w.expectUndone(parseLine(t, resendAt(noonOfMarch1, "TRANSFER old a b 1")), "ERR", "not importing")
@@ -171,7 +171,7 @@ func TestAnImportCanBeRunAgainFromAnyRowButNotWithOtherValues(t *testing.T) {
 	for done := range len(rows) + 1 {
 		w := newImportingWorld(t)
 		w.expectCode("", rows[:done]...)
-		w.failOverIn(format.Fifth)
+		w.failOverIn(format.Sixth)
 		w.x.SetSkew(Skew(-time.Hour))
 		for i, row := range rows {
 			w.expect(row, map[bool]string{true: "0", false: "1"}[i < done])
@@ -199,8 +199,8 @@ func TestAnImportCanBeRunAgainFromAnyRowButNotWithOtherValues(t *testing.T) {
 
 func TestOnlyAWriterImportsAndNeverFromAScript(t *testing.T) {
 	w := newImportingWorld(t)
-	w.expectUndone(mustParse(t, rowOfShop).By(NewLogin("app", true), format.Fifth), "NOPERM", "")
-	w.expectUndone(mustParse(t, rowOfShop).By(nil, format.Fourth), "ERR", "needs format 9")
+	w.expectUndone(mustParse(t, rowOfShop).By(NewLogin("app", true), format.Sixth), "NOPERM", "")
+	w.expectUndone(mustParse(t, rowOfShop).By(nil, format.Fifth), "ERR", "needs format 10")
 	script, _ := Script([]byte(rowOfShop), words("shop"), nil, false)
 	w.expectUndone(script, "ERR", "not allowed from script")
 	if (command.Draft{Code: command.OpImportHold, Names: words("h a b"), Numbers: []int64{0, 5}, Values: words("5 -5")}).Pack().Valid() {

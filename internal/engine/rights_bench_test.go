@@ -29,7 +29,7 @@ func BenchmarkRights(b *testing.B) {
 func benchmarkPaymentsBy(b *testing.B, login Login, lines []string) {
 	l := newLaggingLeader(keyhash.Secret{1, 2})
 	l.x.Advance(testEpoch)
-	l.x.Activate(format.Fifth)
+	l.x.Activate(format.Sixth)
 	batch := Batch{Stream: l.x.Register(), Number: 1, Commands: []Command{mustParse(b, "OPEN cust:1234567 1000000000000"), mustParse(b, "OPEN shop 0")}}
 	l.run(batch)
 	l.stored.apply(l.x.Finish())
@@ -44,7 +44,7 @@ func benchmarkPaymentsBy(b *testing.B, login Login, lines []string) {
 		frame = codec.AppendUint(frame[:0], len(commands))
 		for _, args := range commands {
 			c, _ := Parse(args)
-			frame = c.By(login, format.Fifth).Append(frame)
+			frame = c.By(login, format.Sixth).Append(frame)
 		}
 		batch.Number, batch.Confirmed, batch.Commands = batch.Number+1, batch.Number, ReadCommands(codec.NewReader(frame))
 		if replies := l.run(batch); replies[len(commands)-1].Kind != KindInteger {

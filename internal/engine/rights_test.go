@@ -24,7 +24,7 @@ func loginWith(t testing.TB, user string, payments bool, allow, debit, read []st
 func (w *world) expectAs(login Login, want string, lines ...string) {
 	w.t.Helper()
 	for _, line := range lines {
-		if got := show(w.do(parseLine(w.t, line).By(login, format.Fifth))); !strings.HasPrefix(got, want) {
+		if got := show(w.do(parseLine(w.t, line).By(login, format.Sixth))); !strings.HasPrefix(got, want) {
 			w.t.Errorf("%.100s: got %.300s, want %s", line, got, want)
 		}
 	}
@@ -34,7 +34,7 @@ func TestAPaymentOfAUserWithPatternsTravelsAsAnyOther(t *testing.T) {
 	confined := loginWith(t, "app", true, nil, []string{"a*"}, []string{"b"})
 	for _, line := range []string{"TRANSFER t a b 1", "POST t MEMO m LEGS a b 1 a c 2", "HOLD h a b 1", "BALANCE a b", "TRANSFER t a b 1;SET k v", "GET k"} {
 		c := parseLine(t, line)
-		if got, want := c.By(confined, format.Fifth).Append(nil), c.By(NewLogin("app", true), format.Fifth).Append(nil); !bytes.Equal(got, want) {
+		if got, want := c.By(confined, format.Sixth).Append(nil), c.By(NewLogin("app", true), format.Sixth).Append(nil); !bytes.Equal(got, want) {
 			t.Errorf("%s travels as %q, and not as %q", line, got, want)
 		}
 	}
@@ -66,7 +66,7 @@ func TestAnAllowanceLiftsNoOtherRule(t *testing.T) {
 func TestWhatAnOlderFormatHasNotRecordedIsForeignToAUserWithPatterns(t *testing.T) {
 	w := newBank(t, format.Fourth)
 	w.expectCode("", "TRANSFER t a b 1", "HOLD ended a b 5", "CAPTURE ended", "HOLD open a b 5")
-	w.beforeTheLedger().x.Activate(format.Fifth)
+	w.beforeTheLedger().x.Activate(format.Sixth)
 	payer, other := loginWith(t, "u", false, nil, []string{"a"}, []string{"a"}), loginWith(t, "u", false, nil, []string{"c"}, []string{"c"})
 	w.expectAs(payer, "-NOPERM", "LOOKUP t", "LOOKUP ended", "CAPTURE ended")
 	w.expectAs(other, "-NOPERM", "LOOKUP open", "CAPTURE open")

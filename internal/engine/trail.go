@@ -14,8 +14,8 @@ func (m *machine) putTrail(t schema.TrailRecord) {
 // KeepTrail merges entries with the records of their IDs, which must have been fetched. It gives the reason if it keeps none.
 func (x *Executor) KeepTrail(entries []trail.Entry) (refusal string) {
 	switch {
-	case x.format < format.Fifth:
-		return string(NeedsFifth("the trail").Text)
+	case x.format < format.Sixth:
+		return string(NeedsFormat("the trail", format.Sixth).Text)
 	case x.noRoom != "":
 		return x.noRoom
 	}

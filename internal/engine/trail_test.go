@@ -17,7 +17,7 @@ type noRecords struct{}
 func (noRecords) Lookup([]byte) ([]byte, bool) { return nil, true }
 
 func TestTheTrailIsKeptForAsLongAsPostings(t *testing.T) {
-	x := NewExecutor(noRecords{}, Entry{Format: format.Fifth}, 10*time.Second, keyhash.Secret{})
+	x := NewExecutor(noRecords{}, Entry{Format: format.Sixth}, 10*time.Second, keyhash.Secret{})
 	x.RaisePostingRetention(time.Minute)
 	e := trail.Entry{ID: trail.ID{1}, Action: "drain", Outcome: trail.OK}
 	key := e.ID.Key()
@@ -38,12 +38,12 @@ func TestTheTrailIsKeptForAsLongAsPostings(t *testing.T) {
 }
 
 func TestNoTrailIsWrittenBeforeItsFormatOrWithoutRoom(t *testing.T) {
-	x := NewExecutor(noRecords{}, Entry{Format: format.Fourth}, time.Minute, keyhash.Secret{})
+	x := NewExecutor(noRecords{}, Entry{Format: format.Fifth}, time.Minute, keyhash.Secret{})
 	entries := []trail.Entry{{Outcome: trail.OK}}
 	if refusal := x.KeepTrail(entries); !strings.HasPrefix(refusal, "ERR") || x.Size() > 0 {
 		t.Errorf("format 8 gives %q", refusal)
 	}
-	x.Activate(format.Fifth)
+	x.Activate(format.Sixth)
 	if x.RefuseGrowth("full"); x.KeepTrail(entries) != "full" || x.Size() > 0 {
 		t.Error("a full cluster has taken an entry")
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 // Release is this binary's version, as CHANGELOG.md has it. It ends in -dev between releases.
-const Release = "1.4.0-dev"
+const Release = "1.5.0-dev"
 
 // Build describes a binary.
 type Build struct {

@@ -35,7 +35,7 @@ func TestAGatewayTellsTheLogsOfLateWritesUnlessTheyMayBeOfAnOlderRelease(t *test
 }
 
 func TestAGatewayTellsItsLeaderOfItsWindowUnlessThatMayBeOfAnOlderRelease(t *testing.T) {
-	for _, active := range []format.Version{format.Fourth, format.Fifth} {
+	for _, active := range []format.Version{format.Fifth, format.Sixth} {
 		w := startInFormat(t, active)
 		told := func() bool {
 			return slices.ContainsFunc(seen[*wire.Hello](w), func(h *wire.Hello) bool { return h.Window.Bytes > 0 && h.Window.Delay > 0 })
@@ -43,10 +43,10 @@ func TestAGatewayTellsItsLeaderOfItsWindowUnlessThatMayBeOfAnOlderRelease(t *tes
 		enough := len(seen[*wire.Hello](w)) + 10
 		w.await("the next greetings", func() bool {
 			w.clock.jump(upstream.HelloEvery)
-			return told() || active < format.Fifth && len(seen[*wire.Hello](w)) >= enough
+			return told() || active < format.Sixth && len(seen[*wire.Hello](w)) >= enough
 		})
-		if active < format.Fifth && told() {
-			t.Error("release 1.3.0 would refuse the greeting")
+		if active < format.Sixth && told() {
+			t.Error("release 1.4.0 would refuse the greeting")
 		}
 	}
 }

@@ -30,9 +30,9 @@ func (d listenerKind) callAsShop() caller {
 }
 
 func TestAUserWithRightsCannotLogInBeforeFormat9(t *testing.T) {
-	_, bank := withShop(t, format.Fourth)
+	_, bank := withShop(t, format.Fifth)
 	for _, login := range []string{"AUTH shop ", "HELLO 3 AUTH shop "} {
-		if reply := bank.say(login + testSecret).read(); !strings.HasPrefix(reply, "-") || !strings.Contains(reply, "needs format 9") {
+		if reply := bank.say(login + testSecret).read(); !strings.HasPrefix(reply, "-") || !strings.Contains(reply, "needs format 10") {
 			t.Errorf("%s gives %s", login, reply)
 		}
 	}
@@ -40,13 +40,13 @@ func TestAUserWithRightsCannotLogInBeforeFormat9(t *testing.T) {
 }
 
 func TestReadsThatWouldBeMergedAreJudgedOneByOne(t *testing.T) {
-	d, _ := withShop(t, format.Fifth)
+	d, _ := withShop(t, format.Sixth)
 	d.callAsShop().say("BALANCE shop", "BALANCE ann", "BALANCE tax shop", "BALANCE tax ann", "BALANCE nobody", "BALANCE tax", "GET ann", "GET ann").
 		expect("[[10 0]]", noPerm, "[[0 0] [10 0]]", noPerm, noPerm, "[[0 0]]", "nil", "nil")
 }
 
 func TestWATCHTellsNothingOfAnAccountThatTheUserMayNotRead(t *testing.T) {
-	d, bank := withShop(t, format.Fifth)
+	d, bank := withShop(t, format.Sixth)
 	shop := d.callAsShop()
 	for _, c := range [][3]string{{"ann", "TRANSFER 1 ann tax 1", "[]"}, {"tax", "TRANSFER 2 ann tax 1", "nil"}, {"ann", "SET ann key", "nil"}} {
 		shop.say("WATCH " + c[0]).expect("OK")
@@ -56,7 +56,7 @@ func TestWATCHTellsNothingOfAnAccountThatTheUserMayNotRead(t *testing.T) {
 }
 
 func TestARetryTakesNoReplyThatItsUsersPatternsForbid(t *testing.T) {
-	d, bank := withShop(t, format.Fifth)
+	d, bank := withShop(t, format.Sixth)
 	shop, again := d.callAsShop(), d.callAsShop()
 	bank.say("HOLD foreign ann shop 7", "HOLD own shop ann 3").expect("93", "7")
 	d.direct(every[*wire.Replies](hold))

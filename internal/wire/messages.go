@@ -39,7 +39,7 @@ type Hello struct {
 	PostingRetentionSetting time.Duration
 	// WritesLate says that the writes which it has just answered had waited too long, so copies are to give way. Since format.Fifth.
 	WritesLate bool
-	// Window is the largest of its windows for writes, for its leader only. Since format.Fifth.
+	// Window is the largest of its windows for writes, for its leader only. Since format.Sixth.
 	Window Window
 }
 
@@ -100,7 +100,7 @@ type Standing struct {
 	IDWindow time.Duration
 	// Applied is an index that every working store of every voter has applied, or zero if unknown. Since format.Fifth.
 	Applied logpos.Index
-	// LargestWindow is of all that the gateways have last told. Since format.Fifth.
+	// LargestWindow is of all that the gateways have last told. Since format.Sixth.
 	LargestWindow Window
 }
 

@@ -157,7 +157,7 @@ type Status struct {
 	Expires     time.Time `json:"expires"` // the certificate or its issuer, whichever is first
 	Trusts      []string  `json:"trusts"`
 	Users       string    `json:"users"`               // without those who have rights, so that every release gives the same
-	AllUsers    string    `json:"all_users,omitempty"` // empty from release 1.3.0
+	AllUsers    string    `json:"all_users,omitempty"` // empty from release 1.4.0 and earlier
 	Problem     string    `json:"problem,omitempty"`   // why the files on disk are not in use
 
 	OverruledBy cluster.Process `json:"overruled_by,omitempty"` // a log whose newer file shuts out some of those users

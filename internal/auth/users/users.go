@@ -56,7 +56,7 @@ type User struct {
 func (u User) hasRights() bool { return u.Rights != rights.Rights{} }
 
 // MayLogIn reports false for a user with rights until their format is active, since an older leader would not enforce them.
-func (u User) MayLogIn(active format.Version) bool { return !u.hasRights() || active >= format.Fifth }
+func (u User) MayLogIn(active format.Version) bool { return !u.hasRights() || active >= format.Sixth }
 
 // checkRights refuses rights that would do nothing for the role, or less than they seem to.
 func (u User) checkRights() error {
@@ -142,7 +142,7 @@ func (l *List) Intersect(other *List) *List {
 	return common
 }
 
-// WithoutRights is the list as release 1.3.0 reads it.
+// WithoutRights is the list as release 1.4.0 reads it.
 func (l *List) WithoutRights() *List {
 	plain := &List{byName: maps.Clone(l.byName), serial: l.serial}
 	maps.DeleteFunc(plain.byName, func(_ string, user User) bool { return user.hasRights() })
@@ -163,7 +163,7 @@ func (a *Admitted) LapsedIn(list *List) bool {
 // serialPrefix begins a comment, so that earlier releases can read the file.
 const serialPrefix = "# serial "
 
-// rightsPrefix begins the line of a user with rights. Release 1.3.0 takes that for a comment, and so does not admit the user.
+// rightsPrefix begins the line of a user with rights. Release 1.4.0 takes that for a comment, and so does not admit the user.
 // Given a line that it cannot read, it would keep its previous file, with all the users who have been removed since.
 const rightsPrefix = "#!rights "
 

@@ -97,7 +97,7 @@ func runGuarded[Status any, Server server[Status]](ctx context.Context, p proces
 // runEras opens the server anew after each forced recovery.
 func runEras[Status any, Server server[Status]](ctx context.Context, p process.Config, open func(process.Config) (Server, error)) error {
 	p.Stopwatch = p.Timekeeper()
-	p.Trail = recorder.New(string(p.Self), p.Clock, func() bool { return p.Layout.Current().Format >= format.Fifth })
+	p.Trail = recorder.New(string(p.Self), p.Clock, func() bool { return p.Layout.Current().Format >= format.Sixth })
 	for {
 		err := runOneEra(ctx, p, open)
 		if !errors.Is(err, process.ErrNewEra) {

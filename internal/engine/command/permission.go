@@ -29,7 +29,7 @@ func (c Command) By(login Login, active format.Version) Command {
 	case code == OpExec || code == OpEval:
 	case !code.OfMoney():
 		return c
-	case login.Confined() || active < format.Fifth:
+	case login.Confined() || active < format.Newest:
 		if refusal := c.Unpack().Forbidden(login, active); refusal != nil {
 			return c.Refused(*refusal)
 		}
@@ -44,15 +44,18 @@ func (c Command) By(login Login, active format.Version) Command {
 
 // Forbidden gives the error for a money command that a login may not run, or that a format cannot hold, and else nil.
 func (o Operation) Forbidden(login Login, active format.Version) *Reply {
-	switch {
-	case login.OnlyPayments() && o.beyondPayments(login):
+	if login.OnlyPayments() && o.beyondPayments(login) {
 		if login.may(rights.AllAllowances) {
 			return &replyNotAllowed
 		}
 		return &replyOnlyPayments
-	case active < format.Fifth && o.NewInFifth() != "":
-		return new(NeedsFifth(o.NewInFifth()))
-	case login.HasScope():
+	}
+	if active < format.Newest {
+		if name, needed := o.Needs(); active < needed && name != "" {
+			return new(NeedsFormat(name, needed))
+		}
+	}
+	if login.HasScope() {
 		return o.outOfScope(login.Scope())
 	}
 	return nil

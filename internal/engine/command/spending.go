@@ -33,11 +33,11 @@ func readWithLimits(args [][]byte, memo *option, others ...*option) (f Flags, nu
 	for i, keyword := range limitKeywords {
 		limits[i] = &option{keyword: keyword, hasValue: true}
 	}
-	newInFifth, takesNone := limits, memo != nil
+	laterOptions, takesNone := limits, memo != nil
 	if memo != nil {
-		newInFifth = append(newInFifth, memo)
+		laterOptions = append(laterOptions, memo)
 	}
-	rest := readOptions(args, append(others, newInFifth...)...)
+	rest := readOptions(args, append(others, laterOptions...)...)
 	numbers = make([]int64, len(limits))
 	for i, o := range limits {
 		f |= o.flag(flagDaily << i)
@@ -58,7 +58,7 @@ func readWithLimits(args [][]byte, memo *option, others ...*option) (f Flags, nu
 		}
 	}
 	if len(rest) > 0 { // only now, since a limit that lacks its value has taken the next option for that
-		return 0, nil, new(misused(rest, newInFifth...))
+		return 0, nil, new(misused(rest, laterOptions...))
 	}
 	if f == 0 {
 		return 0, nil, nil

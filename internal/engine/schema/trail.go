@@ -8,7 +8,7 @@ import (
 	"holdout/internal/trail"
 )
 
-// A TrailRecord is how an entry of the trail is kept, since format.Fifth. It lapses as a posting does that was made with it.
+// A TrailRecord is how an entry of the trail is kept, since format.Sixth. It lapses as a posting does that was made with it.
 // Unlike a posting it lies in Pebble, and a sweep deletes it.
 type TrailRecord struct {
 	trail.Entry

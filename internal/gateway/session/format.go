@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"time"
 
 	"holdout/internal/engine"
@@ -37,10 +38,10 @@ func (s *Service) surelyBefore(v format.Version) bool {
 	return latest.given && s.Config.Layout.Current().Format < v
 }
 
-// lacksFifth is the reply to a command that needs format.Fifth, which this gateway has not heard of.
-func (s *Service) lacksFifth(name string) engine.Reply {
-	if s.surelyBefore(format.Fifth) {
-		return engine.NeedsFifth(name)
+// lacksFormat is the reply to a command that needs a format which this gateway has not heard of.
+func (s *Service) lacksFormat(name string, v format.Version) engine.Reply {
+	if s.surelyBefore(v) {
+		return engine.NeedsFormat(name, v)
 	}
-	return engine.Error("UNAVAILABLE " + name + " needs format 9, and no leader has told this gateway whether that is active")
+	return engine.Error(fmt.Sprintf("UNAVAILABLE %s needs format %d, and no leader has told this gateway whether that is active", name, v))
 }

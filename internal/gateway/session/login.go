@@ -8,6 +8,7 @@ import (
 	"holdout/internal/auth/users"
 	"holdout/internal/engine"
 	"holdout/internal/engine/rights"
+	"holdout/internal/format"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/net/preauth"
 	"holdout/internal/net/socket"
@@ -111,8 +112,8 @@ func (s *session) authorize(command engine.Command) (engine.Command, error) {
 	signed := command.By(s.signature, s.service.Config.Layout.Current().Format)
 	if signed.IsConstant() && !command.IsConstant() {
 		refusal, _ := signed.Constant()
-		if name := engine.NewInFifth(command); string(refusal.Text) == string(engine.NeedsFifth(name).Text) {
-			refusal = s.service.lacksFifth(name)
+		if name, needed := command.Unpack().Needs(); string(refusal.Text) == string(engine.NeedsFormat(name, needed).Text) {
+			refusal = s.service.lacksFormat(name, needed)
 		}
 		return command, errors.New(string(refusal.Text))
 	}
@@ -150,7 +151,7 @@ func (s *session) logIn(given users.Login) engine.Reply {
 	list := s.service.Config.Keys.Users()
 	user := list.CheckOn(s.secured.ConnectionState(), given)
 	if layout := s.service.Config.Layout; !user.MayLogIn(layout.Current().Format) {
-		if refusal := s.service.lacksFifth("a user with rights"); !user.MayLogIn(layout.Current().Format) { // it may have heard a leader meanwhile
+		if refusal := s.service.lacksFormat("a user with rights", format.Sixth); !user.MayLogIn(layout.Current().Format) { // it may have heard a leader meanwhile
 			return refusal
 		}
 	}

@@ -24,7 +24,7 @@ func (s *session) readPostings(args [][]byte) {
 		return
 	}
 	if name := command.NewInFifth(); name != "" && s.service.Config.Layout.Current().Format < format.Fifth {
-		s.reply(s.service.lacksFifth(name))
+		s.reply(s.service.lacksFormat(name, format.Fifth))
 		return
 	}
 	if command.MayBlock() && s.connection.givesWay() {

@@ -127,8 +127,8 @@ func (s *session) report(text []byte) engine.Reply {
 	cfg := s.service.Config
 	e := report.Entry(s.recordedName(), s.connection.socket.RemoteAddr().String())
 	switch {
-	case cfg.Layout.Current().Format < format.Fifth:
-		return engine.NeedsFifth("the trail")
+	case cfg.Layout.Current().Format < format.Sixth:
+		return engine.NeedsFormat("the trail", format.Sixth)
 	case !ok || !slices.Contains(toolsOfClients, report.Action) || s.transaction.open:
 		return engine.Error("ERR CLIENT REPORT is for `holdout export`, `audit`, `reconcile` and `import`")
 	case report.Action == "import" && report.Outcome == trail.OK && s.user.Role < users.ReadWrite:

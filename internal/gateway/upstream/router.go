@@ -149,10 +149,11 @@ func (r *Router) EmptyExpired() {
 // Greet asks every log for its status, and tells it whether writes are late. It must be called every HelloEvery.
 func (r *Router) Greet(writesLate bool, callers wire.Callers, window wire.Window) {
 	hello := wire.Hello{Unheard: r.logs.unheard(r.now()), Answered: r.Answered()}
-	if r.Layout.Current().Format < format.Fifth {
-		writesLate, window = false, wire.Window{}
+	active := r.Layout.Current().Format
+	if active < format.Sixth {
+		window = wire.Window{}
 	}
-	hello.WritesLate = writesLate
+	hello.WritesLate = writesLate && active >= format.Fifth
 	hello.RetentionSetting, hello.PostingRetentionSetting = r.Layout.Current().RetentionSettings()
 	for _, s := range r.logs {
 		hello.Callers, hello.Window = wire.NoCallers, wire.Window{}

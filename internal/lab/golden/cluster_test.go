@@ -55,6 +55,29 @@ var ledgerHistory = []step{
 	{"HOLD tab dora cafe 10 MEMO table", "15"}, {"ADJUST more tab 12", receipt}, {"ALTER freeze mint STATE FROZEN", receipt},
 }
 
+// cardHistory follows that from format.Fifth on, with accounts of its own too.
+var cardHistory = []step{
+	{"OPEN eve 500 DAILY 300 CEILING 900 ZONE +05:30", "1"}, {"OPEN pump 0", "1"},
+	{"HOLD fuel eve pump UPTO 100 EX 1600000000 REF trip", receipt}, {"ADJUST extra fuel BY 20", receipt},
+	{"POST bill HOLD fuel KEEP LEGS eve pump 40", receipt}, {"POST back REFUND fuel DRAWS LEGS pump eve 7", receipt},
+	{"POST split REF snack LEGS eve pump 10 eve pump 0", receipt}, {"POST undo REFUND split LEGS pump eve 4", receipt},
+}
+
+// cardPostings is how many postings cardHistory makes.
+const cardPostings = 9
+
+var cardQuestions = []step{
+	{"ACCOUNT eve", "map[asset: available:381 ceiling:900 daily:300 floor:0 held:80 * zone:+05:30]"},
+	{"LOOKUP fuel", "map[* held:80 * paid:40 ref:trip refundable:33 "}, {"LOOKUP split", "map[* ref:snack refunded:4 "},
+	{"HOLDS eve", "[[fuel ["}, {"FIND snack", "[[*-30 [kind transfer id undo *-29 [kind transfer id split *-28 [kind transfer id split "},
+	{"POST back REFUND fuel DRAWS LEGS pump eve 7", "map[amount:7 * replayed:1"},
+}
+
+// cardRefusals are to cardQuestions what newRefusals are to ledgerQuestions.
+var cardRefusals = []step{
+	{"POST twice REFUND split LEGS pump eve 7", "EXCEEDS"}, {"POST overdrawn REFUND fuel DRAWS LEGS pump eve 34", "EXCEEDS"}, {"TRANSFER over eve pump 301", "LIMIT"},
+}
+
 // archivedHistory follows the repository's last snapshot, so only the archived log has it.
 var archivedHistory = []step{
 	{"POST round HOLD tab KEEP MEMO tea LEGS dora cafe 5", receipt}, {"POST again REFUND order LEGS cafe dora 20", receipt}, {"SET archived value", "OK"},
@@ -97,12 +120,31 @@ func expectLedger(t *testing.T, d *demotest.Demo, v format.Version) {
 	if v < format.Third {
 		return
 	}
-	for command, want := range map[string]int{"XRANGE postings - +": 23, "STATEMENT bob": 4, "STATEMENT dora": 7} {
+	cards := 0
+	if v >= format.Fifth {
+		cards = cardPostings
+		ask(t, d, cardQuestions)
+	}
+	for command, want := range map[string]int{"XRANGE postings - +": 23 + cards, "STATEMENT bob": 4, "STATEMENT dora": 7} {
 		if got := d.Do(command); strings.Count(got, "[kind ") != want {
 			t.Errorf("%s gave %s, want %d postings", command, got, want)
 		}
 	}
-	ask(t, d, ledgerQuestions)
+	behindCards := strings.NewReplacer("*-22 ", fmt.Sprintf("*-%d ", 22+cards), "*-23 ", fmt.Sprintf("*-%d ", 23+cards))
+	for _, s := range ledgerQuestions {
+		ask(t, d, []step{{s.command, behindCards.Replace(s.reply)}})
+	}
+}
+
+// expectNewRefusals asks for the refusals that a format has.
+func expectNewRefusals(t *testing.T, d *demotest.Demo, v format.Version) {
+	t.Helper()
+	if v >= format.Third {
+		ask(t, d, newRefusals)
+	}
+	if v >= format.Fifth {
+		ask(t, d, cardRefusals)
+	}
 }
 
 func holdout(t *testing.T, args ...string) string {
@@ -147,6 +189,7 @@ func writeCluster(t *testing.T) []byte {
 	ask(t, d, history)
 	d.AwaitVoters("ash", "chi", "dal", "sjc")
 	ask(t, d, ledgerHistory)
+	ask(t, d, cardHistory)
 	holdout(t, "backup", "--dir", d.Dir)
 	ask(t, d, archivedHistory)
 	written := time.Now()
@@ -183,9 +226,7 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 		if v < format.Third { // the ledger begins with the first write after the raise
 			ask(t, d, []step{{"STATEMENT bob", "[[*-3 [kind transfer id new *-1 [kind capture id open "}})
 		}
-		if v >= format.Third {
-			ask(t, d, newRefusals)
-		}
+		expectNewRefusals(t, d, v)
 		status := d.AwaitStatus("the store that was behind to catch up", func(s admin.Status) bool { return s.Health == admin.Healthy })
 		holdout(t, "scrub", "--dir", d.Dir)
 		d.Stop(syscall.SIGTERM)
@@ -206,9 +247,7 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 		ask(t, restored, []step{{"CAPTURE released", "UNAVAILABLE"}})
 		holdout(t, "resume-expiry", "--dir", restored.Dir)
 		ask(t, restored, lateCapture)
-		if v >= format.Third {
-			ask(t, restored, newRefusals)
-		}
+		expectNewRefusals(t, restored, v)
 		if got := fmt.Sprint(status.Software.Format, restored.Status().Software.Format); got != fmt.Sprint(max(v, format.Oldest), format.Newest) {
 			t.Errorf("the cluster and the restored one have the formats %s", got)
 		}

@@ -24,10 +24,13 @@ var misread = regexp.MustCompile(`.*(dropp\w+ a frame|malformed|replacement disk
 
 // Only at two sites and at one do the witnesses vote and keep markers, so the drill, which has four or
 // five, sends them none. Here each kind of process runs the new binary beside old ones, and then hands its
-// folder back to the old, or starts empty if it is a store. So a field that is written before the raise is noticed, whoever writes it.
+// folder back to the old, or starts empty if it is a store that was converted. So a field that is written before the raise is noticed, whoever writes it.
 func TestALoadedClusterRollsForwardBackAndForwardAtEverySize(t *testing.T) {
-	t.Parallel()
-	old, next := oldBinary(t), demotest.Binary(t)
+	fromEachRollingRelease(t, rollForwardBackAndForward)
+}
+
+func rollForwardBackAndForward(t *testing.T, old string, from format.Version) {
+	next := demotest.Binary(t)
 	for _, sites := range [][]string{{"ash", "chi", "dal", "sjc", "sea"}, {"ash", "chi"}, {"chi"}} {
 		t.Run(fmt.Sprint(len(sites)), func(t *testing.T) {
 			t.Parallel()
@@ -51,7 +54,7 @@ func TestALoadedClusterRollsForwardBackAndForwardAtEverySize(t *testing.T) {
 				must(t, os.Remove(installed))
 				must(t, os.Symlink(binary, installed))
 				for _, p := range all {
-					converted := binary == old && p.Role() == cluster.RoleStore
+					converted := binary == old && from < format.Fifth && p.Role() == cluster.RoleStore
 					if converted && p.Place() != "ash" { // one site shows the way back, which the last site does not have
 						continue
 					}

@@ -66,12 +66,22 @@ func releases(t *testing.T) []release.Release {
 // building lets the first test compile the release, and the others find it in Go's cache.
 var building sync.Mutex
 
-// oldBinary is the latest release, if this checkout has its commit. Otherwise it is the
+// fromEachRollingRelease runs a test with each release that a rolling upgrade can start from, and that release's format.
+func fromEachRollingRelease(t *testing.T, test func(t *testing.T, old string, from format.Version)) {
+	t.Parallel()
+	for _, r := range releases(t) {
+		if r.Format >= format.Oldest {
+			t.Run(r.Name, func(t *testing.T) {
+				t.Parallel()
+				test(t, binaryBefore(t, r.Format+1), r.Format)
+			})
+		}
+	}
+}
+
+// binaryBefore is the latest release that does not speak a format, if this checkout has its commit. Otherwise it is the
 // present sources, one format behind the new binary: the drill then still rolls and
 // raises, and the golden files alone speak for the release.
-func oldBinary(t *testing.T) string { return binaryBefore(t, format.Newest) }
-
-// binaryBefore is oldBinary among the releases that do not speak a format.
 func binaryBefore(t *testing.T, v format.Version) string {
 	if binary := findRelease(t, v); binary != "" {
 		return binary
@@ -117,11 +127,12 @@ func restartOnThisRelease(d *demotest.Demo) {
 	d.Start("--no-delay")
 }
 
-func TestTheUpgradeDrill(t *testing.T) {
-	t.Parallel()
+func TestTheUpgradeDrill(t *testing.T) { fromEachRollingRelease(t, runUpgradeDrill) }
+
+func runUpgradeDrill(t *testing.T, old string, _ format.Version) {
 	variants, err := drill.Select("upgrade/there-and-back")
 	must(t, err)
-	o := drill.Options{From: oldBinary(t), Load: drill.DefaultLoad(), Short: true, Log: t.Output()}
+	o := drill.Options{From: old, Load: drill.DefaultLoad(), Short: true, Log: t.Output()}
 	o.Demo = demo.Options{Dir: filepath.Join(t.TempDir(), "demo"), Binary: demotest.Binary(t), BasePort: ports.Reserve(t), Stores: 1, NoDelay: true}
 	o.Load.WriteRate, o.Load.ReadRate, o.Load.Accounts = 100, 400, 1000
 	result, err := drill.Run(t.Context(), variants[0], o)

@@ -20,10 +20,14 @@ func TestTheBackupFromBeforeAnUpgradeIsAWayBack(t *testing.T) {
 	if command == nil {
 		t.Fatal("the manual gives no command for the backup")
 	}
-	for _, old := range []string{oldBinary(t), releaseBefore(t, format.Third)} {
+	for _, lacking := range []format.Version{format.Sixth, format.Fifth, format.Third} {
+		old, plain := releaseBefore(t, lacking), " --plain"
+		if lacking <= format.Fifth {
+			plain = "" // as the manual says for releases up to 1.3.0
+		}
 		d, folder := startRelease(t, old), filepath.Join(t.TempDir(), "backup")
 		expect(t, d, "OPEN alice 100", "1")
-		here := strings.NewReplacer("before-upgrade", folder, "kestrel", d.Dir, " --plain", "") // as the manual says for releases up to 1.3.0
+		here := strings.NewReplacer("before-upgrade", folder, "kestrel", d.Dir, " --plain", plain)
 		says(t, old, true, "is complete", strings.Fields(here.Replace(string(command[1])))...)
 		d.Stop(syscall.SIGTERM)
 

@@ -11,7 +11,7 @@ import (
 func TestAPaymentAfterAnImportWaitsForTheHoldsThatCameOverdue(t *testing.T) {
 	for _, newLeader := range []bool{false, true} {
 		r := newRig(t)
-		r.active = format.Fifth
+		r.active = format.Sixth
 		r.seq.executor.BeginImporting()
 		s := r.register()
 		s.do("IMPORT ACCOUNT 0 alice USD 0 100", "IMPORT ACCOUNT 0 bob USD")

@@ -30,7 +30,7 @@ func (r *rig) keptTrail() (entries []trail.Entry) {
 
 func TestAnEntryOfTheTrailIsKeptOnceAcrossAFailover(t *testing.T) {
 	r := newRig(t, noCache)
-	r.active = format.Fifth
+	r.active = format.Sixth
 	begun := trail.Entry{ID: trail.ID{1}, Millis: 10, User: "ada", Action: "drain", Outcome: trail.Unknown}
 	ended, failed, want := begun, begun, begun
 	ended.Millis, ended.Outcome, failed.Outcome, want.Outcome = 20, trail.OK, "no", trail.OK
@@ -52,7 +52,7 @@ func TestAnEntryOfTheTrailIsKeptOnceAcrossAFailover(t *testing.T) {
 
 func TestNoEntryOfTheTrailIsWrittenIntoADispute(t *testing.T) {
 	r := newRig(t, noCache)
-	r.active = format.Fifth
+	r.active = format.Sixth
 	r.cluster.SetRuling(trail.Partition, cluster.Ruling{Disputed: true})
 	r.table.Follow(r.cluster)
 	refusal := r.forward(trail.Entry{ID: trail.ID{1}, Outcome: trail.OK})

@@ -31,7 +31,7 @@ func OperationOf(r *http.Request) string {
 	return ""
 }
 
-// ReportOf gives what a request says of its action. One from curl, or from a command of release 1.3.0, says nothing.
+// ReportOf gives what a request says of its action. One from curl, or from a command of release 1.4.0, says nothing.
 func ReportOf(r *http.Request) (trail.Report, bool) {
 	return trail.ParseReport(r.Header.Get(reportHeader))
 }

@@ -27,8 +27,8 @@ func Trail(ctx context.Context, client *adminrpc.Client, visit func(trail.Entry)
 	leader, err := confirmedLeader(ctx, client)
 	if err != nil {
 		return err
-	} else if client.Cluster.Format < format.Fifth {
-		return errors.New(string(engine.NeedsFifth("the trail").Text))
+	} else if client.Cluster.Format < format.Sixth {
+		return errors.New(string(engine.NeedsFormat("the trail", format.Sixth).Text))
 	}
 	stocks := admin.StocksBy(ctx, client, storeapi.Inventory)
 	maps.DeleteFunc(stocks, func(_ cluster.Process, s storeapi.Stock) bool { return !s.Partitions.Has(trail.Partition) })

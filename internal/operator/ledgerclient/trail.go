@@ -18,7 +18,7 @@ func (c *Client) BeginAction(ctx context.Context) error {
 	if !ok {
 		return nil
 	}
-	if err := c.report(ctx, report); redis.HasErrorPrefix(err, "the trail needs format 9") || redis.HasErrorPrefix(err, "unknown subcommand") {
+	if err := c.report(ctx, report); redis.HasErrorPrefix(err, "the trail needs format 10") || redis.HasErrorPrefix(err, "unknown subcommand") {
 		return nil
 	} else if err != nil {
 		return err

@@ -82,8 +82,8 @@ func (r *Repository) Trail(ctx context.Context, visit func(trail.Entry) error) e
 		newest = max(newest, found.format)
 		return visitAll(found.entries)
 	})
-	if err == nil && newest < format.Fifth {
-		return fmt.Errorf("reading the trail of %s: %w", r, errNeedsFifth)
+	if err == nil && newest < format.Sixth {
+		return fmt.Errorf("reading the trail of %s: %s", r, engine.NeedsFormat("the trail", format.Sixth).Text)
 	}
 	return err
 }
