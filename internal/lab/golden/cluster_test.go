@@ -88,7 +88,7 @@ var ledgerQuestions = []step{
 	{"BALANCE mint dora cafe", "[[1 0] [33 7] [9 0]]"}, {"GET archived", "value"},
 	{"ACCOUNT dora", "map[asset:USD available:33 floor:-20 held:7 state:open]"}, {"ACCOUNT mint", "map[asset:USD available:1 floor:none held:0 state:frozen]"},
 	{"OPEN dora 50 FLOOR -20 ASSET USD STRICT", "0"}, {"OPEN dora 33 FLOOR -20 ASSET USD STRICT", "EXISTS"},
-	{"LOOKUP order", "map[amount:40 cursor:*-16 from:dora legs:2 memo:coffee refunded:35 state:posted"}, {"LOOKUP tab", "map[amount:10 captured:5 * held:7 * memo:table state:held"},
+	{"LOOKUP order", "map[amount:40 cursor:*-16 from:dora legs:2 memo:coffee refunded:35 state:posted"}, {"LOOKUP tab", "map[amount:10 captured:5 * held:7 * memo:table *state:held"},
 	{"POST order MEMO coffee LEGS dora cafe 40 cafe mint 1", "map[amount:40 balance:10 cursor:*-16 replayed:1"}, {"POST foreign LEGS dora bob 1", "WRONGASSET"},
 	{"POST round HOLD tab KEEP MEMO tea LEGS dora cafe 5", "map[amount:5 balance:13 cursor:*-22 replayed:1"},
 	{"STATEMENT cafe", "[[*-23 [kind transfer id again *-22 [kind capture id round * memo tea asset USD *-18 [*-17 [*-16 [*-15 [kind open"},
