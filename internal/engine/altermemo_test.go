@@ -12,7 +12,7 @@ func TestTheMemoOfAnALTERStandsInItsPostingAndInLOOKUP(t *testing.T) {
 	longest := strings.Repeat("m", posting.MaxMemoBytes)
 	// MONTHLY and CEILING have the flags that stand for REF and AT in a POST.
 	for _, options := range []string{"STATE FROZEN", "MONTHLY 5", "CEILING 5", "FLOOR NONE DAILY 1 MONTHLY 2 CEILING 3 ZONE +01:00"} {
-		w := newCardBank(t)
+		w := newBank(t, format.Sixth)
 		next := w.last.Postings + 1
 		w.expectCode("", "ALTER x a MEMO "+longest+" "+options)
 		var memos []string
@@ -27,13 +27,13 @@ func TestTheMemoOfAnALTERStandsInItsPostingAndInLOOKUP(t *testing.T) {
 }
 
 func TestARefusedALTERKeepsItsMemo(t *testing.T) {
-	w := newCardBank(t)
+	w := newBank(t, format.Sixth)
 	w.expectCode("NOTEMPTY", "ALTER x a STATE CLOSED MEMO fraud")
 	w.expectPairs("LOOKUP x", "reason=NOTEMPTY memo=fraud")
 }
 
 func TestAMemoAloneIsNoALTERAndAMemoWaitsForFormat10(t *testing.T) {
-	w := newCardBank(t)
+	w := newBank(t, format.Sixth)
 	w.expectBadInput("needs FLOOR", "ALTER x a MEMO why")
 	w.expectBadInput("memo", "ALTER x a FLOOR 1 MEMO "+strings.Repeat("m", posting.MaxMemoBytes+1))
 	w.expectBadInput("MEMO", "ALTER x a FLOOR 1 MEMO", "ALTER x a MEMO a FLOOR 1 MEMO b")
