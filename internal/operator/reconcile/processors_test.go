@@ -68,3 +68,24 @@ func TestAProcessorsReportIsReadAsItComes(t *testing.T) {
 		r.expectFile(c.text, layout, shop, "units of a currency")
 	}
 }
+
+func TestAPayoutIsPassedOverOnlyIfTheLedgerDoesNotHaveItsID(t *testing.T) {
+	const report = "balance_transaction_id,source_id,currency,gross,fee,net,reporting_category\n" +
+		"txn_1,sale,usd,5.00,0.00,5.00,charge\ntxn_2,payout,usd,-2.00,0.00,-2.00,payout\n"
+	for want, book := range map[string]func(rig){
+		"Line 3 is passed over(?s:.*)" + agrees: func(rig) {},
+		"detail\n" + agrees:                     func(r rig) { r.Pay("payout", "alice", "visa", 200) },
+		"missing,payout,3,.*refused":            func(r rig) { r.Decisions = map[string][]any{"payout": {"state", "refused"}} },
+		"missing,payout,3,.*is posted":          func(r rig) { r.Decisions = map[string][]any{"payout": {"state", "posted"}} },
+		"missing,payout,3,.*not of this account": func(r rig) { // LOOKUP has forgotten the id
+			r.Open("bob", "USD", 1000)
+			r.Pay("payout", "bob", "visa", 200)
+		},
+	} {
+		r := newRig(t)
+		r.openWallet()
+		r.Pay("sale", "visa", "alice", 500)
+		book(r)
+		r.expectFile(report, Layout{IDColumn: "source_id", AmountColumn: "gross", Decimals: 2}, Scope{Account: "alice", Direction: Into}, want)
+	}
+}

@@ -84,6 +84,8 @@ type progress struct {
 	Line int // the last of the file that is in the records
 	Span ledgerclient.Span
 	From time.Time // see Summary; zero until it is known
+
+	HasOptional bool // the file has a fee or a payout, so postings outside the account and asset matter too
 }
 
 // Run writes the differences to out, as CSV.
@@ -182,6 +184,7 @@ func (j *job) addFile(ctx context.Context, lines int) error {
 			return err
 		}
 		j.work.Put(p.key(), r.encode())
+		j.state.HasOptional = j.state.HasOptional || p.optional
 		if j.state.Line = p.line; p.line%linesPerReport == 0 {
 			bar.Set(p.line)
 		}
@@ -202,15 +205,19 @@ func (j *job) addLedger(ctx context.Context) error {
 		var payments []*ledgerclient.Posting
 		var keys []string
 		for i := range page {
-			if p := &page[i]; j.covers(p) {
-				payments, keys = append(payments, p), append(keys, paymentKey(p.ID))
+			if p := &page[i]; isPayment(p) && (j.state.HasOptional || j.covers(p)) {
+				payments, keys = append(payments, p), append(keys, paymentKey(p.ID), refundKey(p.ID))
 			}
 		}
 		if err := j.work.Prefetch(keys); err != nil {
 			return err
 		}
 		for _, p := range payments {
-			if err := j.addPosting(p); err != nil {
+			add := j.addPosting
+			if !j.covers(p) {
+				add = j.noteElsewhere
+			}
+			if err := add(p); err != nil {
 				return err
 			}
 		}
@@ -226,9 +233,26 @@ func (j *job) addLedger(ctx context.Context) error {
 	return errors.Join(bar.Finish(), j.work.Checkpoint())
 }
 
-// covers reports whether a posting is a payment that the file should have.
+func isPayment(p *ledgerclient.Posting) bool { return p.Kind == "transfer" || p.Kind == "capture" }
+
+// covers reports whether the file should have a payment.
 func (s Scope) covers(p *ledgerclient.Posting) bool {
-	return (p.Kind == "transfer" || p.Kind == "capture") && (s.Asset == "" || p.Asset == s.Asset) && (s.Account == "" || p.From == s.Account || p.To == s.Account)
+	return (s.Asset == "" || p.Asset == s.Asset) && (s.Account == "" || p.From == s.Account || p.To == s.Account)
+}
+
+// noteElsewhere marks an optional row whose id paid outside the account and asset. LOOKUP may have forgotten that id.
+func (j *job) noteElsewhere(p *ledgerclient.Posting) error {
+	for _, key := range []string{paymentKey(p.ID), refundKey(p.ID)} {
+		data, err := j.work.Get(key)
+		if err != nil {
+			return err
+		}
+		if r := decode(data); r.optional && !r.elsewhere {
+			r.elsewhere = true
+			j.work.Put(key, r.encode())
+		}
+	}
+	return nil
 }
 
 // addPosting counts a posting towards the first id that the file has for it: its own, that of the hold that it drew on, or that of the payment that it refunds.

@@ -272,3 +272,22 @@ func TestARefundUnderAHoldsIDIsToldWhichIDToUse(t *testing.T) {
 	r.expectFile("id,amount,type\npost,0.50,sale\npost,-0.10,refund", cents, paidByVisa, agrees)
 	r.expectFile(sale+"back,-0.10,refund", cents, paidByVisa, agrees)
 }
+
+func TestALegOfNothingIsNoPaymentButMatchesARowOfNothing(t *testing.T) {
+	r := newRig(t)
+	r.openWallet()
+	r.Open("bank", "EUR", 0)
+	r.Open("fees", "EUR", 0)
+	r.Pay("a", "bank", "fees", 0)
+	r.Pay("a", "visa", "alice", 50)
+	r.Pay("a", "bank", "fees", 0)
+	r.Pay("free", "visa", "alice", 0)
+	for _, scope := range []Scope{{}, paidByVisa} {
+		r.expect("a,50", scope, agrees)
+		r.expect("a,50 free,0", scope, agrees)
+		r.expect("a,50 free,1", scope, "different,free,3,1,0")
+	}
+	r.Pay("round", "visa", "alice", 5)
+	r.Pay("round", "alice", "visa", 5)
+	r.expect("a,50", paidByVisa, "extra,round,")
+}

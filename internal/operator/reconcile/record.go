@@ -33,6 +33,8 @@ type record struct {
 	optional         bool // see payment
 
 	moved         *big.Int // in all, or into the one account; nil if the ledger moved nothing under this id
+	paid          bool     // some posting had an amount above 0
+	elsewhere     bool     // an optional row's id moved money in the period, but of another account or asset
 	refund        bool
 	asset         string
 	severalAssets bool
@@ -42,7 +44,7 @@ type record struct {
 func (r record) encode() []byte {
 	b := codec.AppendInt(codec.AppendUint(codec.AppendUint(nil, r.line), r.repeatedAt), r.amount)
 	b = codec.AppendBytes(codec.AppendBytes(b, r.currency), r.asset)
-	for _, flag := range []bool{r.corrections, r.optional, r.refund, r.severalAssets, r.byOriginal} {
+	for _, flag := range []bool{r.corrections, r.optional, r.refund, r.severalAssets, r.byOriginal, r.paid, r.elsewhere} {
 		b = codec.AppendBool(b, flag)
 	}
 	if r.moved != nil {
@@ -57,6 +59,7 @@ func decode(data []byte) (r record) {
 		r = record{
 			line: int(in.Uint()), repeatedAt: int(in.Uint()), amount: in.Int(), currency: in.Text(), asset: in.Text(),
 			corrections: in.Bool(), optional: in.Bool(), refund: in.Bool(), severalAssets: in.Bool(), byOriginal: in.Bool(),
+			paid: in.Bool(), elsewhere: in.Bool(),
 		}
 		r.moved, _ = new(big.Int).SetString(string(data[len(data)-in.Len():]), 10)
 	}
@@ -96,9 +99,16 @@ func (r *record) addRow(p payment) (err error) {
 }
 
 // add counts a payment, by how much it changed an account, or in full if that is empty.
+// A leg of 0 matches a row of 0, but is no payment that the file must have, and its asset counts only while there is no other.
 func (r *record) add(p *ledgerclient.Posting, account string) {
 	if r.moved == nil {
 		r.moved, r.asset = new(big.Int), p.Asset
+	}
+	if *p.Amount == 0 {
+		return
+	}
+	if !r.paid {
+		r.paid, r.asset = true, p.Asset
 	}
 	if account == "" || p.To == account {
 		r.moved.Add(r.moved, big.NewInt(*p.Amount))

@@ -43,7 +43,13 @@ func (j *job) report(ctx context.Context, out io.Writer) (s Summary, err error) 
 		decisions, err := j.Client.Lookup(ctx, ids)
 		for i, d := range decisions {
 			detail := whyMissing(d)
-			if d.State != "" && missingKeys[i] == refundKey(ids[i]) {
+			switch r := missing[i]; {
+			case r.elsewhere:
+				detail = "the id moved money in the period, but not of this account and asset"
+			case r.optional && d.State == "":
+				j.passOver(r.line, "it is a fee or a payout that the ledger does not have")
+				continue
+			case !r.optional && d.State != "" && missingKeys[i] == refundKey(ids[i]):
 				detail = "the id is " + d.State + ", but no money went back under it or as its refund within the period, account and asset"
 				if d.Captured > 0 {
 					detail += "; if a POST drew on this hold, list the refund under its own id, or both rows under the id of that POST"
@@ -58,10 +64,9 @@ func (j *job) report(ctx context.Context, out io.Writer) (s Summary, err error) 
 		switch id, r := idOf(key), decode(data); {
 		case r.repeatedAt != 0 && !r.byOriginal:
 			list(&s.Repeated, "repeated", id, r, fmt.Sprintf("the file has this id again at line %d", r.repeatedAt))
+		case r.line == 0 && !r.paid:
 		case r.line == 0:
 			list(&s.Extra, "extra", id, r, "the file does not have this payment")
-		case r.moved == nil && r.optional:
-			j.passOver(r.line, "it is a fee or a payout that the ledger does not have")
 		case r.moved == nil:
 			if missingKeys, missing = append(missingKeys, key), append(missing, r); len(missing) == lookupsAtOnce {
 				return explainMissing()
