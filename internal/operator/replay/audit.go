@@ -20,6 +20,8 @@ type Report struct {
 	Assets   map[string]*Totals `json:"assets"`
 	Faults   uint64             `json:"faults"`
 	Listed   []string           `json:"first_faults"`
+
+	Unchecked Unchecked `json:"unchecked"`
 	// AfterGap is where the replay had to begin, if a forced recovery has left a gap among the postings that are kept.
 	AfterGap time.Time `json:"after_gap,omitzero"`
 }
@@ -58,7 +60,7 @@ func Audit(ctx context.Context, client *ledgerclient.Client, clusterID string, b
 	err = client.Do(ctx, ledgerclient.Job{Span: &state.Span, Resumed: resumed, Begin: begin, Run: func() error {
 		return (&Replay{State: &state, Client: client, Work: work}).Run(ctx, func(ledgerclient.Account) error { return nil })
 	}})
-	report = Report{Cursor: state.Instant.String(), Postings: state.Postings, Assets: state.Assets, Faults: state.Faults, Listed: state.Listed}
+	report = Report{Cursor: state.Instant.String(), Postings: state.Postings, Assets: state.Assets, Faults: state.Faults, Listed: state.Listed, Unchecked: state.Unchecked}
 	if end := state.Span.GapEnd; end.Number != 0 {
 		report.AfterGap = ledgerclient.AfterGap(end)
 	}
@@ -83,6 +85,7 @@ func (r Report) Print(out io.Writer) {
 	} else if older > 0 {
 		fmt.Fprintf(out, "%d accounts are older than the oldest posting that is kept. What they had then was brought forward, and cannot be checked.\n", older)
 	}
+	r.Unchecked.print(out)
 	for _, fault := range r.Listed {
 		fmt.Fprintln(out, "FAULT:", fault)
 	}

@@ -32,6 +32,9 @@ func (r *Replay) applyToHold(p *ledgerclient.Posting) error {
 	if p.Kind != "hold" || !ownCommand {
 		data, err := r.Work.Get(holdKey(id))
 		if data == nil {
+			if p.Cursor.Number <= r.Instant.Number {
+				r.Unchecked.HoldPostings++
+			}
 			return err
 		}
 		in := codec.NewReader(data)

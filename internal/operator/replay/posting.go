@@ -111,6 +111,9 @@ func (r *Replay) applySide(p *ledgerclient.Posting, account string, factors post
 	if read, waiting := r.unexplained[account]; waiting && (read == after || !found && read == before) {
 		delete(r.unexplained, account)
 	}
+	if counts && after.Available < before.Available && !opens {
+		r.Unchecked.noteDebit(p, rec.terms, after.Available)
+	}
 	if opens || p.Kind == "alter" {
 		rec.terms = termsOf(p.Floor, p.State, p.Limits)
 		if r.unexplainedTerms[account] == rec.terms {

@@ -39,6 +39,8 @@ type State struct {
 	Assets   map[string]*Totals
 	Faults   uint64
 	Listed   []string // the first of the faults
+
+	Unchecked Unchecked
 }
 
 // Totals is the money of one asset, available and held together.
@@ -209,8 +211,8 @@ func (r *Replay) readUpTo(ctx context.Context, newest posting.Cursor, showProgre
 			if id := holdOf(&page[i]); id != "" {
 				names = append(names, holdKey(id))
 			}
-			if p := &page[i]; p.Refund != "" || p.Hold != "" || p.Kind == "capture" {
-				names = append(names, refundableKey(cmp.Or(p.Refund, p.Hold, p.ID)))
+			if p := &page[i]; p.Cursor.Number <= r.Instant.Number {
+				names = append(names, refundableKey(p.ID), refundableKey(cmp.Or(p.Refund, p.Hold, p.ID)))
 			}
 		}
 		if err := r.Work.Prefetch(names); err != nil {

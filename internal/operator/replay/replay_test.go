@@ -246,6 +246,14 @@ func TestAnAuditFollowsEachPayment(t *testing.T) {
 		"transfer 0 1 5 a, transfer 1 0 3 r a, transfer 1 0 3 s a 3":                                     `1 more than "a" paid`,
 		"transfer 0 1 5 a, transfer 1 0 6 a a 3":                                                         `1 more than "a" paid`,
 		"transfer 0 1 5 a, transfer 1 0 1 b, transfer 0 1 2 a, transfer 1 0 5 r a 3, transfer 1 0 2 s a": "",
+		"transfer 0 1 5 a, transfer 1 0 1 b, transfer 0 1 9 a, transfer 1 0 6 r a 3":                     `1 more than "a" paid`,
+		"hold 0 1 3 h, capture 0 1 3 p/h, transfer 1 0 1 r h, hold 0 1 9 h, transfer 1 0 3 s p":          `1 more than "h" paid`,
+		"hold 0 1 5 h, capture 0 1 5 h, transfer 1 0 1 b, transfer 0 1 9 h, transfer 1 0 6 r h 4":        `1 more than "h" paid`,
+
+		// A pause lets an id be forgotten, with no posting between its uses.
+		"transfer 0 1 1 a, pause, hold 0 1 5 a, capture 0 1 5 a, transfer 1 0 5 r a":   "",
+		"transfer 0 1 5 a, pause, transfer 0 1 2 a, transfer 1 0 3 r a":                `1 more than "a" paid`,
+		"hold 0 1 5 a, capture 0 1 5 a, pause, transfer 0 1 1 a, transfer 1 0 5 r a 4": "",
 	} {
 		if state, _ := run(t, ledgerOf(steps), 1); len(state.Listed) != min(1, len(want)) || !strings.Contains(strings.Join(state.Listed, ""), want) {
 			t.Errorf("%s gave the faults %q", steps, state.Listed)
@@ -259,9 +267,14 @@ func TestAnAuditFollowsEachPayment(t *testing.T) {
 func ledgerOf(steps string) *busyLedger {
 	l := newLedger(1, 2)
 	l.idle = true
+	now := uint64(1)
 	for step := range strings.SplitSeq(steps, ", ") {
+		if step == "pause" {
+			now += 1000
+			continue
+		}
 		var from, to int
-		p := ledgerclient.Posting{Cursor: posting.Cursor{Time: 1, Number: uint64(len(l.postings) + 1)}, Asset: "USD", Amount: new(int64)}
+		p := ledgerclient.Posting{Cursor: posting.Cursor{Time: now, Number: uint64(len(l.postings) + 1)}, Asset: "USD", Amount: new(int64)}
 		var original int64
 		if fmt.Sscan(step, &p.Kind, &from, &to, p.Amount, &p.ID, &p.Refund, &original); original != 0 {
 			p.Original = &original
@@ -321,5 +334,24 @@ func replayOnce(t testing.TB, l Ledger, state *State) {
 	err = (&Replay{State: state, Client: l, Work: work}).Run(t.Context(), func(ledgerclient.Account) error { return nil })
 	if work.Close(&err); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAnAuditSaysWhatItCouldNotCheck(t *testing.T) {
+	for steps, want := range map[string]Unchecked{
+		"transfer 0 1 1 a, transfer 1 0 1 r a": {},
+		"transfer 1 0 1 r older":               {Refunds: 1},
+		"release 0 1 1 older":                  {HoldPostings: 1},
+		"transfer 0 1 1 a, transfer 0 1 99 b, hold 0 1 1 c, transfer 0 1 0 d":       {Overrides: 2, FirstOverride: "1-4"},
+		"transfer 1 0 1 a, pause, pause, transfer 1 0 1 a, pause, transfer 1 0 1 a": {Reuses: 2, SoonestReuse: "3001-5", SoonestMillis: 1000},
+	} {
+		l := ledgerOf(steps)
+		l.postings[0].Floor, l.postings[0].State = "-5", "open"
+		state, _ := run(t, l, 1)
+		var printed strings.Builder
+		state.Unchecked.print(&printed)
+		if lines := strings.Count(printed.String(), "\n"); state.Unchecked != want || lines > 1 != (want != Unchecked{}) {
+			t.Errorf("%s gave %+v, and printed %q", steps, state.Unchecked, printed.String())
+		}
 	}
 }
