@@ -21,6 +21,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/schollz/progressbar/v3"
 
 	"holdout/internal/storage/datadir"
@@ -33,7 +34,7 @@ const (
 )
 
 // versionLine begins the job's file. Raise its number whenever a job's state or records change their meaning, since nothing in them shows that.
-const versionLine = "version 4\n"
+const versionLine = "version 5\n"
 
 // Options say where a job works.
 type Options struct {
@@ -61,7 +62,7 @@ func Open[State any](o Options, job string, state *State) (d *Dir, resumed bool,
 	if err := claim(o.Path, job); err != nil {
 		return nil, false, err
 	}
-	options := &pebble.Options{CacheSize: blockCacheBytes, MemTableSize: memTableBytes, Logger: quiet{}}
+	options := &pebble.Options{CacheSize: blockCacheBytes, MemTableSize: memTableBytes, Logger: quiet{}, FS: vfs.OnDiskFull(files, func() { exitForLackOfRoom(o.Path) })}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(filepath.Join(o.Path, "records"), options)
 	if err != nil {
@@ -78,6 +79,15 @@ func Open[State any](o Options, job string, state *State) (d *Dir, resumed bool,
 		return nil, false, errors.Join(err, db.Close())
 	}
 	return d, saved != nil, nil
+}
+
+// files is replaced only by tests.
+var files = vfs.Default
+
+// exitForLackOfRoom ends the command, as any interruption may. Pebble cannot return a failed write of its log: it panics, and the cause is lost.
+func exitForLackOfRoom(path string) {
+	fmt.Fprintf(os.Stderr, "\nholdout: there is no space left on the disk of %s. Make room, and run the same command to go on.\n", path)
+	os.Exit(1)
 }
 
 // claim refuses a directory that has anything but this job, since Remove will delete it.
