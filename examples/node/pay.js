@@ -24,11 +24,11 @@ const gateways = process.argv.slice(2).map(connect);
 
 // An outcome that is final: no money moved, and none will. UNKNOWN, UNAVAILABLE,
 // a broken connection and a failed login say nothing of earlier attempts.
-const refused = (error) => /^(NOFUNDS|NOACCOUNT|WRONGASSET|BLOCKED|IDCONFLICT)\b/.test(error.message);
+const refused = (error) => /^(NOACCOUNT|WRONGASSET|NOHOLD|SETTLED|NOORIGINAL|BLOCKED|EXCEEDS|NOFUNDS|LIMIT|CEILING|NOTEMPTY|IDCONFLICT)\b/.test(error.message);
 
-// A command that is at fault itself, such as a payment to the payer or one that the role forbids, so that
+// A command that is at fault itself, such as a payment to the payer or one that the user may not make, so that
 // sending it again cannot help. A gateway also says ERR when it turns away a connection or a login, and another may not.
-const invalid = (error) => /^NOPERM the role payments |^ERR (?!max number of clients|this gateway|AUTH)/.test(error.message);
+const invalid = (error) => /^NOPERM (the role payments|this user may not open,) |^ERR (?!max number of clients|this gateway|AUTH)/.test(error.message);
 
 // In seconds. It applies however long the window is.
 const longestRetry = 23 * 3600;

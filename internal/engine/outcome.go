@@ -88,6 +88,16 @@ var refusalTexts = [schema.StateCount]struct{ code, ofLeg, whole string }{
 	schema.StateCeiling:    {"CEILING", "would pass its ceiling", "the payee of the hold would pass its ceiling"},
 }
 
+// RefusalCodes lists the errors by which the ledger decides an id for good. Tests hold the example clients to it.
+func RefusalCodes() (codes []string) {
+	for _, text := range refusalTexts {
+		if text.code != "" {
+			codes = append(codes, text.code)
+		}
+	}
+	return codes
+}
+
 // blamesLeg reports whether the result of a refusal is the place of an account.
 func blamesLeg(d *schema.Decision) bool {
 	return refusalTexts[d.State].ofLeg != "" && (d.Verb.HasLegs() || d.Verb == schema.VerbUnknown)

@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,11 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/engine"
+	"holdout/internal/engine/rights"
+	"holdout/internal/format"
 	"holdout/internal/lab/demotest"
+	"holdout/internal/resp"
 )
 
 func TestExamplesInGo(t *testing.T) {
@@ -28,6 +33,7 @@ func TestExamplesInGo(t *testing.T) {
 	}
 	refuseMisspeltAmounts(t, program)
 	keepIDsAsTheyAre(t, program)
+	goOnAfterEveryRefusal(t, program)
 	payThroughFailures(t, program)
 	heedRefusalsAndTheRetention(t, program)
 }
@@ -37,6 +43,7 @@ func TestExamplesInNode(t *testing.T) {
 	program := filepath.Join(installIORedis(t), "pay.js")
 	refuseMisspeltAmounts(t, "node", program)
 	keepIDsAsTheyAre(t, "node", program)
+	goOnAfterEveryRefusal(t, "node", program)
 	payThroughFailures(t, "node", program)
 	heedRefusalsAndTheRetention(t, "node", program)
 }
@@ -63,6 +70,53 @@ func keepIDsAsTheyAre(t *testing.T, command ...string) {
 			t.Errorf("the id %q gave %v: %q", id, err, output)
 		}
 	}
+}
+
+// goOnAfterEveryRefusal takes the refusals from the engine, so that a new one fails here until the examples know it.
+func goOnAfterEveryRefusal(t *testing.T, command ...string) {
+	confined, err := rights.New(nil, []string{"other"}, nil)
+	must(t, err)
+	payment, err := engine.Parse(bytes.Fields([]byte("TRANSFER p alice bob 1")))
+	must(t, err)
+	forbidden, _ := payment.By(engine.NewLogin("app", true).With(confined), format.Newest).Constant()
+	errorOf := map[string]string{"forbidden": string(forbidden.Text)}
+	input, want := "forbidden alice bob 1\n", "forbidden invalid "+errorOf["forbidden"]+"\n"
+	for _, code := range append(engine.RefusalCodes(), "IDCONFLICT") {
+		errorOf[code] = code + " why"
+		input, want = input+code+" alice bob 1\n", want+code+" refused "+errorOf[code]+"\n"
+	}
+	example := exec.CommandContext(t.Context(), command[0], append(command[1:], refusingGateway(t, errorOf))...)
+	example.Stdin, example.Stderr = strings.NewReader(input), t.Output()
+	if reports, err := example.Output(); err != nil || string(reports) != want {
+		t.Errorf("the example ended with %v, and reported:\n%swant:\n%s", err, reports, want)
+	}
+}
+
+// refusingGateway gives an address that answers each TRANSFER with the error of its id.
+func refusingGateway(t *testing.T, errorOf map[string]string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	serve := func(conn net.Conn) {
+		defer conn.Close()
+		in := resp.NewReader(conn, resp.Limits{Arguments: 16, ArgumentBytes: 1 << 10, CommandBytes: 1 << 14})
+		for words, err := in.Read(); err == nil; words, err = in.Read() {
+			switch strings.ToUpper(string(words[0])) {
+			case "TRANSFER":
+				conn.Write(resp.AppendError(nil, errorOf[string(words[1])]))
+			case "HELLO":
+				conn.Write(resp.AppendError(nil, "ERR unknown command 'HELLO'"))
+			default:
+				conn.Write(resp.AppendBulk(nil, "OK"))
+			}
+		}
+	}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go serve(conn)
+		}
+	}()
+	return listener.Addr().String()
 }
 
 // installIORedis gives a copy of the Node example, with its library.
