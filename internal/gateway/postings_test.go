@@ -53,7 +53,7 @@ func (w *world) fetchPostings(m *wire.Read) {
 	if q.Holds { // it knows only one id
 		key := []byte("ih")
 		record := w.history.at(at, key)
-		if payer, _ := schema.PayerOfHold(key, record); schema.IsOpenHold(key, record) && string(payer) == string(q.Account) {
+		if payer := schema.PayerOfHold(key, record); schema.IsOpenHold(key, record) && string(payer) == string(q.Account) {
 			answer.Keys, answer.Values = [][]byte{key}, [][]byte{record}
 		}
 		page.Spans, page.Numbers = nil, []uint64{uint64(schema.AccountDigest(w.history.at(at, q.Account)))}

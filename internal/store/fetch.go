@@ -16,12 +16,17 @@ import (
 const (
 	fetchWorkers   = 8 // however few the cores, since a worker mostly waits for the disk
 	postingWorkers = 3 // for each of the two queues
+	// maxShortSteps is how much work a read of postings may do before it begins anew among the long ones.
+	maxShortSteps = 2
 	// These are as many as one shard of a gateway may have reads under way. More are refused at once, and their askers try again.
 	maxQueuedFetches  = 4096
 	maxWaitingFetches = 4096
 )
 
-var errOverloaded = errors.New("the store has too many reads waiting")
+var (
+	errOverloaded = errors.New("the store has too many reads waiting")
+	errTakesLong  = errors.New("the read is not a short one")
+)
 
 // waitingFetches holds the fetches whose index has not been applied yet, so that
 // they take up no worker.
@@ -112,6 +117,10 @@ func (s *Server) queueFetch(f *wire.Fetch) {
 		}
 		return
 	}
+	s.queueIn(queue, f)
+}
+
+func (s *Server) queueIn(queue chan<- *wire.Fetch, f *wire.Fetch) {
 	select {
 	case queue <- f:
 	default:
@@ -140,7 +149,7 @@ func (s *Server) answerHeavyFetches(ctx context.Context) {
 	}
 }
 
-// isLong picks the steps that may take more than a few milliseconds. They have workers of their own, so that a short statement never waits behind them.
+// isLong picks the steps that are known to take more than a few milliseconds. They have workers of their own, so that a short statement never waits behind them.
 func isLong(step *wire.PostingStep) bool {
 	const fewPostings = 200
 	return len(step.Numbers) > fewPostings || (step.Kind == wire.StepRange || step.Kind == wire.StepHolds) && step.Limit > fewPostings
@@ -152,7 +161,13 @@ func (s *Server) answerPostingFetches(ctx context.Context, queue <-chan *wire.Fe
 	for {
 		select {
 		case f := <-queue:
-			s.answer(f, func() error { return s.wanted.check(f, s.Clock.Monotonic()) })
+			steps := 0
+			s.answer(f, func() error {
+				if steps++; steps > maxShortSteps && queue != s.longPostingFetches {
+					return errTakesLong
+				}
+				return s.wanted.check(f, s.Clock.Monotonic())
+			})
 		case <-ctx.Done():
 			return
 		}
@@ -207,6 +222,10 @@ func (s *Server) answer(f *wire.Fetch, onward func() error) {
 	}
 	if err == nil {
 		answer, err = d.Read(f, onward)
+	}
+	if errors.Is(err, errTakesLong) {
+		s.queueIn(s.longPostingFetches, f)
+		return
 	}
 	if err != nil {
 		s.refuseFetch(f, err)

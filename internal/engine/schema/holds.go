@@ -24,15 +24,15 @@ func IsOpenHold(key, record []byte) bool {
 }
 
 // PayerOfHold gives the key of the payer, if a record is that of a hold which is open or has ended, and else nil. It is also nil
-// for one that ended before format.Third. The number tells the hold from others that have had its id, and stays the same when it ends.
-func PayerOfHold(key, record []byte) (payer []byte, number uint64) {
+// for one that ended before format.Third.
+func PayerOfHold(key, record []byte) []byte {
 	if !IsOpenHold(key, record) && !IsEndedHold(record) {
-		return nil, 0
+		return nil
 	}
 	var d Decision
 	defer func() { mustBeMalformed(recover()) }()
 	DecodeDecision(key, record, &d)
-	return d.From, d.Number
+	return d.From
 }
 
 // AccountsOfHold gives the keys of the payer and the payee if a sound record is that of an open hold, and else nil.

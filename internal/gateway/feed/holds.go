@@ -70,7 +70,7 @@ func (r *holdsReader) Add(answer *wire.Fetched) (done bool, err error) {
 	taken, last := 0, r.afterID
 	for i, key := range answer.Keys {
 		record := answer.Values[i]
-		if payer, _ := schema.PayerOfHold(key, record); !schema.IsOpenHold(key, record) || !bytes.Equal(payer, r.account) || bytes.Compare(key, last) <= 0 {
+		if payer := schema.PayerOfHold(key, record); !schema.IsOpenHold(key, record) || !bytes.Equal(payer, r.account) || bytes.Compare(key, last) <= 0 {
 			return false, errMalformedHolds
 		}
 		longer := r.version.AppendReply(items, engine.OpenHoldReply(key, record, answer.Times))

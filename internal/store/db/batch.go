@@ -25,6 +25,7 @@ type batch struct {
 	archived      datasetRecords // for commit
 	accounts      []mvcc.Change  // likewise
 	savesAccounts bool           // it has the manifests of their files, even if it is not sealed
+	deleted       []tombstoneRun // see deleteEntry
 	scratch       []byte
 }
 
@@ -218,7 +219,7 @@ func (d *DB) sealFiles() (own []keyValue, err error) {
 		return nil, err
 	}
 	accounts, err := d.accounts.seal()
-	sealed.accounts, sealed.holdsIndexed = true, d.holdIndex.complete.Load()
+	sealed.accounts, sealed.holdsIndexed = true, d.holdsIndexed.Load()
 	return append(d.unsavedSums.moveTo(own), accounts, keyValue{keyspace.PartitionsKey, d.saved.Load().asSavedAt(d.CommittedIndex()).append(codec.AppendFields(nil, sealed.fields))}), err
 }
 
@@ -238,8 +239,8 @@ func (d *DB) sealArchives() (own []keyValue, sealed sealedSet, err error) {
 // If an entry is both added and removed, it stays: a stale entry only costs a read.
 func (b *batch) addExpiries() {
 	compare := func(x, y expiryEntry) int {
-		if x.queue != y.queue {
-			return cmp.Compare(x.queue, y.queue)
+		if x.queue.tag() != y.queue.tag() {
+			return cmp.Compare(x.queue.tag(), y.queue.tag())
 		} else if x.due != y.due {
 			return cmp.Compare(x.due, y.due)
 		}
@@ -252,7 +253,7 @@ func (b *batch) addExpiries() {
 			entry.removes = entry.removes && rest[0].removes
 		}
 		if b.scratch = appendExpiryKey(b.scratch[:0], entry.queue, entry.due, entry.path); entry.removes {
-			_ = b.pebble.Delete(b.scratch, nil)
+			b.deleteEntry(b.scratch)
 			continue
 		}
 		if b.set(b.scratch, nil); b.earliest[entry.queue] == nil {
@@ -268,6 +269,11 @@ func (d *DB) writeBatch(b *batch) error {
 	d.expiry.mu.Lock()
 	defer d.expiry.mu.Unlock()
 	d.expiry.expect(b)
+	defer func() { // once Pebble has them, or a compaction might come too soon
+		for _, run := range b.deleted {
+			d.tombstones.add(run)
+		}
+	}()
 	defer d.unflushed.Store(true)
 	d.flushesItself.Store(int64(b.pebble.Len()) >= d.Budget.Memtable/2)
 	return d.pendingBytes.Commit(b.pebble)

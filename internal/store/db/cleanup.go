@@ -49,7 +49,7 @@ func (d *DB) cleanUp() {
 			warmers, warmersRest = 1, 1 // what arrives later must not take the cores from the readers
 		}
 		d.warmed.Store(new(warm))
-		if !d.holdIndex.complete.Load() && d.Check(d.indexOlderHolds()) != nil {
+		if !d.holdsIndexed.Load() && d.Check(d.indexOlderHolds()) != nil {
 			return
 		}
 		read, err := d.compactArchives()
@@ -124,8 +124,9 @@ func (d *DB) clearExpiryEntries(p cluster.Partition) error {
 			_ = b.Delete(key, nil)
 		}
 		if schema.IsOpenHold(keyspace.KeyOfPath(path), found.Value) {
-			entry, _ := holdEntryOf(d.Secret, keyspace.KeyOfPath(path), found.Value)
-			_ = b.Delete(entry.appendKey(key[:0]), nil)
+			if key = d.appendHoldEntry(key[:0], keyspace.KeyOfPath(path), found.Value); len(key) > 0 {
+				_ = b.Delete(key, nil)
+			}
 		}
 		if b.Count() >= expiryEntriesPerBatch {
 			failed = b.Commit(pebble.NoSync)

@@ -120,7 +120,7 @@ type sealedSet struct {
 	datasets uint64
 	// accounts is a field that release 1.3.0 does not know. So it refuses the database, in which it would not find the accounts.
 	accounts bool
-	// holdsIndexed is holdIndex.complete. It is another such field, so that release cannot open a hold and leave it out of the index.
+	// holdsIndexed is DB.holdsIndexed. It is another such field, so that release cannot open a hold and leave it out of the index.
 	holdsIndexed bool
 }
 

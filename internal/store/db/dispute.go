@@ -11,9 +11,11 @@ import (
 // PassOverDisputed has the searches for what is due leave out all that the leader cannot expire while some partitions are
 // disputed. Such records stay at the head of the index, where they would fill every answer. Each is read only once in a dispute.
 func (d *DB) PassOverDisputed(disputed cluster.PartitionSet) {
-	d.expiry.mu.Lock()
-	defer d.expiry.mu.Unlock()
-	if d.expiry.disputed != disputed {
+	d.expiry.mu.RLock() // every search comes here first, and must not wait for a slice of another
+	changed := d.expiry.disputed != disputed
+	if d.expiry.mu.RUnlock(); changed {
+		d.expiry.mu.Lock()
+		defer d.expiry.mu.Unlock()
 		d.expiry.disputed, d.expiry.cleanBefore = disputed, [queues][]byte{}
 	}
 }

@@ -12,11 +12,11 @@
 //	opening and closing     db, inspect
 //	a write                 writer, redolog, writeback, datasets, accountfiles, batch, flush, lineage
 //	a read                  direct, view, disk, read, cached, holds, prefetch, scan
-//	special reads           accounts, postings, holdindex, recentholds, preload
+//	special reads           accounts, postings, holdindex, holdpages, preload
 //	saved sums              sums, idsums
-//	what is due             expiry
+//	what is due             expiryindex, expiry
 //	which partitions        partitions, ingest, arrival, inherit, written, compared, history, cleanup
-//	Pebble and the disk     pebble, freespace, convert
+//	Pebble and the disk     pebble, freespace, tombstones, convert
 //	damage                  fault, verify, salvage
 //	checkpoints, recovery   link, realign
 //	for other packages      observe, and whitebox for their tests
@@ -27,6 +27,6 @@
 // clears away dropped partitions, a third merges the files of accounts, and a fourth sums the ids.
 // Any number of goroutines may read, or call Ingest.
 //
-// Locks are taken in this order: committing, the expiry index's two, the buffer's, the write-back lists'.
+// Locks are taken in this order: committing, the expiry index's three, the buffer's, the write-back lists'.
 // The lock named users is only ever tried, except by Close and the writer.
 package db

@@ -106,7 +106,7 @@ func (h *holdHistory) expectHolds(d *DB, at logpos.Index, partitions cluster.Par
 	for _, payer := range holdPayers {
 		var got, want []string
 		for _, key := range slices.Sorted(maps.Keys(open)) {
-			if from, _ := schema.PayerOfHold([]byte(key), open[key]); string(from[1:]) == payer && partitions.Has(cluster.PartitionOf(d.Secret, []byte(key))) {
+			if from := schema.PayerOfHold([]byte(key), open[key]); string(from[1:]) == payer && partitions.Has(cluster.PartitionOf(d.Secret, []byte(key))) {
 				want = append(want, key+string(open[key]))
 			}
 		}
@@ -135,8 +135,8 @@ func expectNoStaleEntry(t *testing.T, d *DB, holds int) {
 	for ok := it.First(); ok; ok = it.Next() {
 		entries++
 	}
-	if must(t, it.Close()); entries != holds || len(d.holdIndex.recent.byPayer) > 0 {
-		t.Errorf("the index has %d entries in Pebble and %d payers in memory, for %d holds", entries, len(d.holdIndex.recent.byPayer), holds)
+	if must(t, it.Close()); entries != holds || d.unwritten.records.Count() > 0 {
+		t.Errorf("the index has %d entries in Pebble and the lists have %d writes, for %d holds", entries, d.unwritten.records.Count(), holds)
 	}
 }
 
@@ -182,8 +182,7 @@ func TestPebbleGetsTheEntryOfAHoldWithItsFirstRecordAndNoSooner(t *testing.T) {
 		h.add("ADJUST again early BY 1")
 		h.feed(d, len(h.entries)-1)
 		must(t, d.writeBack())
-		clear(d.holdIndex.recent.byPayer) // as a crash would, after which a forced recovery may give the last entry up
-		expectNoStaleEntry(t, d, 1)
+		expectNoStaleEntry(t, d, 1) // after a crash, a forced recovery may give the last entries up
 		it, err := d.pebble.NewIter(nil)
 		must(t, err)
 		if !it.SeekGE([]byte{keyspace.HoldTag}) || !bytes.HasSuffix(it.Key(), []byte("early")) {

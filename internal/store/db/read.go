@@ -35,9 +35,9 @@ func (d *DB) Read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
 	if f.Exact {
 		at = f.At
 	}
-	recentHolds, err := d.holdsToRead(f)
-	if err != nil {
-		return nil, err
+	asksForHolds := f.Postings != nil && f.Postings.Kind == wire.StepHolds
+	if asksForHolds && !d.holdsIndexed.Load() { // before the view is opened, which must have the whole index
+		return nil, errHoldsNotIndexed
 	}
 	defer d.tableUsers.enter().Add(-1)
 	v, err := d.View(at)
@@ -53,8 +53,8 @@ func (d *DB) Read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
 	if f.Scan != nil {
 		return answer, v.scan(f, answer)
 	}
-	if recentHolds != nil {
-		return answer, v.readHolds(f.Postings, recentHolds, answer, onward)
+	if asksForHolds {
+		return answer, v.readHolds(f.Postings, answer, onward)
 	}
 	if f.Postings != nil {
 		return answer, v.readPostings(f.Postings, answer)

@@ -31,16 +31,26 @@ type unwritten struct {
 }
 
 const (
-	// Each partition has six shards in the lists: its client keys, its accounts, its opening balances, and the namespaces around those two.
+	// The first shards of the lists have the index of open holds, by the first byte of the payer's hash.
+	holdShards = 256
+	// Then each partition has six: its client keys, its accounts, its opening balances, and the namespaces around those two.
 	// A walk sorts only the shards that it needs, so a SCAN does not pay for millions of changed accounts.
 	shardsPerPartition                  = 6
 	accountShard, idShard, openingShard = 2, 3, 4
-	writeBackShards                     = cluster.Partitions * shardsPerPartition
+	writeBackShards                     = holdShards + cluster.Partitions*shardsPerPartition
 )
+
+func shardOfHoldEntry(entry []byte) uint32 { return uint32(entry[1]) }
+
+func isHoldShard(shard uint32) bool { return shard < holdShards }
+
+func partitionOfShard(shard uint32) cluster.Partition {
+	return cluster.Partition((shard - holdShards) / shardsPerPartition)
+}
 
 // shardOf takes a path, or a bound of a span within a partition.
 func shardOf(path []byte) uint32 {
-	first := uint32(keyspace.PartitionOfPath(path)) * shardsPerPartition
+	first := holdShards + uint32(keyspace.PartitionOfPath(path))*shardsPerPartition
 	switch {
 	case len(path) < keyspace.PlainHeadBytes || keyspace.KindOfPath(path) == keyspace.ScannedKind:
 		return first
@@ -61,7 +71,8 @@ var shardOfNamespace = func() (shards [256]uint8) {
 
 // isFiled reports whether a shard goes to the files of accounts.
 func isFiled(shard uint32) bool {
-	return shard%shardsPerPartition == accountShard || shard%shardsPerPartition == openingShard
+	within := (shard - holdShards) % shardsPerPartition
+	return !isHoldShard(shard) && (within == accountShard || within == openingShard)
 }
 
 // absorber divides segments between the write-back lists and the archives. It is used under the committing lock.
@@ -106,11 +117,19 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 	}
 	d.archives.postings.add(milestone{seg.Last().Index, seg.Last().Postings})
 
-	if next.records.Bytes()+next.records.IndexBytes()+d.expiry.unwrittenBytes() >= d.Budget.WriteBack {
+	if waiting, inBatch := d.writeBackBytes(); max(waiting, inBatch) >= d.Budget.WriteBack {
 		d.flushWanted = true
 		return d.writeBackLocked()
 	}
 	return nil
+}
+
+// writeBackBytes gives the memory of all that waits for a write-back, and the most that its batch can take. Budget.WriteBack bounds each.
+func (d *DB) writeBackBytes() (waiting, inBatch int64) {
+	lists := d.unwritten.records
+	entries, entriesInBatch := d.expiry.unwrittenBytes()
+	recordsInBatch := lists.RecordBytes(func(shard uint32) bool { return !isFiled(shard) }) + lists.Count() // a batch has one more byte for each
+	return lists.Bytes() + lists.IndexBytes() + entries, int64(recordsInBatch + entriesInBatch)
 }
 
 // divide appends a segment's records to the lists, except those of datasets, which it gathers in the order of the log.
@@ -128,11 +147,13 @@ func (d *DB) divide(seg *mvcc.Segment) {
 			if !cacheable(key) || !a.busy.IsReplaced(seg, i) { // or a few busy keys would fill the lists, and bring flush after flush
 				a.add(lists, path, record)
 			}
+			if schema.IsOpenHold(key, record.Value) {
+				d.listHoldEntry(key, record.Value)
+			}
 		} else if keyspace.IsID(key) && schema.IsEndedHold(record.Value) {
 			deletion := lists.Append(shardOf(path), path, nil)
-			mayBeInPebble := filters.mayHave(openHolds, cluster.KeyHash(d.Secret, key))
-			if d.unindexEndedHold(key, record.Value, mayBeInPebble); mayBeInPebble {
-				a.removeFromIndex(deletion, key, record.Value)
+			if d.listHoldEntry(key, record.Value); filters.mayHave(openHolds, cluster.KeyHash(d.Secret, key)) {
+				a.removeFromIndex(deletion, path, record.Value)
 			}
 		}
 	}
@@ -151,21 +172,22 @@ func (a *absorber) add(lists *writeback.Lists, path []byte, r Record) {
 	a.encoded = r.Append(a.encoded[:0])
 	write := lists.Append(shardOf(path), path, a.encoded)
 	if r.Due != 0 {
-		a.indexChanges = append(a.indexChanges, indexChange{Deadline: writeback.Deadline{Due: int64(r.Due), Ref: write}, queue: queueOf(path, r)})
+		a.indexChanges = append(a.indexChanges, indexChange{Deadline: writeback.Deadline{Due: int64(r.Due), Ref: write}, queue: queueOf(path, r), pathBytes: len(path)})
 	}
 }
 
 // removeFromIndex takes the record of a hold that has ended, and the write that deletes the open one.
-func (a *absorber) removeFromIndex(deletion writeback.Ref, key, ended []byte) {
-	// A hold with very long names is in the last queue, and the record that ends it is not much shorter than its own.
+func (a *absorber) removeFromIndex(deletion writeback.Ref, path, ended []byte) {
+	// A hold with very long names is in another queue, and the record that ends it is not much shorter than its own.
 	const mayBeLargeBytes = 256
+	key := keyspace.KeyOfPath(path)
 	entry := writeback.Deadline{Due: int64(schema.EndedHoldDue(key, ended)), Ref: deletion}
 	if entry.Due == 0 {
 		return
 	}
-	a.indexChanges = append(a.indexChanges, indexChange{entry, holdQueue, true})
+	a.indexChanges = append(a.indexChanges, indexChange{entry, holdQueue, true, len(path)})
 	if len(key)+len(ended) > mayBeLargeBytes {
-		a.indexChanges = append(a.indexChanges, indexChange{entry, restQueue, true})
+		a.indexChanges = append(a.indexChanges, indexChange{entry, largeHoldQueue, true, len(path)})
 	}
 }
 
@@ -212,17 +234,15 @@ func (d *DB) writeBackLocked() (err error) {
 	slices.SortFunc(own, func(a, b keyValue) int { return bytes.Compare(a.key, b.key) })
 
 	const ownBytes = 256 << 10
-	entries, indexBytes := d.expiry.unwrittenEntries()
-	recordBytes := u.records.RecordBytes(func(shard uint32) bool { return !isFiled(shard) }) + u.records.Count() // a batch has one more byte for each
+	_, batchBytes := d.writeBackBytes()
 	if d.saved.Load().MarksWrites().Len() > 0 {
 		const usualTombstoneBytes = 32
-		recordBytes += usualTombstoneBytes * u.records.Count()
+		batchBytes += usualTombstoneBytes * int64(u.records.Count())
 	}
-	holds, holdBytes := d.holdIndex.writesThrough(u.through.Index)
-	b := d.newBatch(recordBytes + indexBytes + holdBytes + ownBytes)
-	b.expiries = entries
+	b := d.newBatch(int(batchBytes) + ownBytes)
+	b.expiries = d.expiry.unwrittenEntries()
 	b.addExpiries()
-	holds.addTo(b)
+	d.addHoldEntries(b, u.records)
 	for _, r := range own {
 		b.setOwn(r)
 	}
@@ -239,7 +259,6 @@ func (d *DB) writeBackLocked() (err error) {
 		d.flushing.Store(uint64(u.through.Index))
 	}
 	d.expiry.forgetUnwritten()
-	d.holdIndex.forget(holds)
 	d.pendingBytes.Add(-u.records.Bytes())
 	d.buffer.BetweenSnapshots(func() { d.unwritten = unwritten{records: u.records.Successor()} })
 	return nil
@@ -258,7 +277,7 @@ func (d *DB) writeBackAccounts(u unwritten) error {
 func (d *DB) addRecords(b *batch, records *writeback.Lists, arrived cluster.PartitionSet) error {
 	filters, copies := d.keyFilters.Load(), d.newCopyKeys(b, arrived)
 	wanted := func(shard uint32) bool {
-		return !isFiled(shard) || copies.arriving.Has(cluster.Partition(shard/shardsPerPartition))
+		return !isHoldShard(shard) && (!isFiled(shard) || copies.arriving.Has(partitionOfShard(shard)))
 	}
 	for path, value := range records.Sorted(wanted) {
 		copies.note(path, value == nil)

@@ -86,7 +86,7 @@ func appendScanPath(b []byte, hash uint64) []byte {
 const HoldHeadBytes = 1 + 8
 
 // AppendHoldKey appends an entry of that index, given the cluster.KeyHash of the hold's payer.
-func AppendHoldKey(b []byte, payer uint64, key string) []byte {
+func AppendHoldKey(b []byte, payer uint64, key []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(append(b, HoldTag), payer), key...)
 }
 

@@ -202,7 +202,7 @@ func (buf *Buffer) unpin(segments []*Segment) {
 			continue
 		}
 		select {
-		case buf.spares <- &Segment{data: seg.data, versions: seg.versions, chains: seg.chains, expiring: seg.expiring, listings: seg.listings}:
+		case buf.spares <- &Segment{data: seg.data, versions: seg.versions, chains: seg.chains, expiring: seg.expiring, holds: seg.holds, listings: seg.listings}:
 		default:
 		}
 	}

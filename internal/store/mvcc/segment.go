@@ -36,6 +36,7 @@ type Segment struct {
 	chains         []link // a hash table of the versions: the newest in each slot
 	expiring       []expiringVersion
 	earliestExpiry engine.Time
+	holds          []holdVersion
 	listings       listings
 	// newest begins a list of the versions of each partition and kind, so that a walk need not go through all.
 	newest [cluster.Partitions][keyspace.PlainKind + 1]link
@@ -71,10 +72,10 @@ const (
 	stateBytes           = 32 + 48 // with its arrival
 )
 
-type segmentSize struct{ data, versions, listings, expiring, states int }
+type segmentSize struct{ data, versions, listings, expiring, holds, states int }
 
 func (seg *Segment) size() segmentSize {
-	return segmentSize{len(seg.data), len(seg.versions), len(seg.listings.entries), len(seg.expiring), len(seg.states)}
+	return segmentSize{len(seg.data), len(seg.versions), len(seg.listings.entries), len(seg.expiring), len(seg.holds), len(seg.states)}
 }
 
 // newSegment makes a segment with a little more room than the one before needed.
@@ -96,6 +97,7 @@ func (seg *Segment) successor(now time.Duration, before segmentSize) *Segment {
 		chains:         seg.chains,
 		expiring:       reuse(seg.expiring, before.expiring),
 		earliestExpiry: never,
+		holds:          reuse(seg.holds, before.holds),
 		listings:       listings{entries: reuse(seg.listings.entries, before.listings), places: reuse(seg.listings.places, before.listings)},
 	}
 	if next.users.Store(1); len(next.chains) == chainsFor(before.versions) {
@@ -131,12 +133,12 @@ func (seg *Segment) linkFrom(first int) {
 }
 
 func (seg *Segment) bytes() int64 {
-	return int64(cap(seg.data) + seg.largeBytes + cap(seg.versions)*versionOverheadBytes + cap(seg.listings.entries)*listingBytes + cap(seg.states)*stateBytes)
+	return int64(cap(seg.data) + seg.largeBytes + cap(seg.versions)*versionOverheadBytes + cap(seg.listings.entries)*listingBytes + cap(seg.holds)*holdVersionBytes + cap(seg.states)*stateBytes)
 }
 
 // UsedBytes is the memory that the segment's contents take.
 func (seg *Segment) UsedBytes() int64 {
-	return int64(len(seg.data) + seg.largeBytes + len(seg.versions)*versionOverheadBytes + len(seg.listings.entries)*listingBytes + len(seg.states)*stateBytes)
+	return int64(len(seg.data) + seg.largeBytes + len(seg.versions)*versionOverheadBytes + len(seg.listings.entries)*listingBytes + len(seg.holds)*holdVersionBytes + len(seg.states)*stateBytes)
 }
 
 // First is the index of the segment's first entry.
@@ -194,6 +196,7 @@ func (seg *Segment) append(e *engine.Effect, hash uint64) {
 	if v.due != 0 {
 		seg.expiring, seg.earliestExpiry = append(seg.expiring, expiringVersion{v.due, number}), min(seg.earliestExpiry, v.due)
 	}
+	seg.noteIfOpenHold(e, number)
 }
 
 func (seg *Segment) appendValue(value []byte) {

@@ -17,7 +17,7 @@ import (
 
 // Lists has the writes of each shard in their order. The caller chooses the shards so that all keys of a shard sort before those of the next.
 //
-// Only one goroutine at a time may call its methods, except Snapshot, Key and Current.
+// Only one goroutine at a time may call its methods, except Snapshot and Newest.
 type Lists struct {
 	lists []list
 	bytes int64
@@ -127,16 +127,11 @@ func (l *Lists) Append(shard uint32, key, value []byte) Ref {
 // Publish shows the writes so far to the snapshots that are taken from now on.
 func (l *Lists) Publish() { l.published.Store(new(slices.Clone(l.lists))) }
 
-// Key returns the key of a write that has been published.
-func (l *Lists) Key(ref Ref) []byte { return (*l.published.Load())[ref.shard].keyAt(ref.offset) }
-
-// Current returns the key of a write that has been published, and its value unless a later write of the key has been too.
-func (l *Lists) Current(ref Ref) (key, value []byte) {
+// Newest returns the key of a write that has been published, and the last value of that key that has been.
+func (l *Lists) Newest(ref Ref) (key, value []byte) {
 	records := (*l.published.Load())[ref.shard]
-	key, value, _ = records.at(ref.offset)
-	if newest, _ := l.find(ref.shard, records, key); newest != ref.offset {
-		return key, nil
-	}
+	newest, _ := l.find(ref.shard, records, records.keyAt(ref.offset))
+	key, value, _ = records.at(newest)
 	return key, value
 }
 

@@ -101,7 +101,7 @@ func TestListsAndTheirSnapshotsAgreeWithMaps(t *testing.T) {
 func fill(t *testing.T, lists *Lists, random *rand.Rand) map[string][]byte {
 	var readers sync.WaitGroup
 	defer readers.Wait()
-	want, newest := map[string][]byte{}, map[string]Ref{}
+	want, keys := map[string][]byte{}, map[Ref][]byte{}
 	var refs []Ref
 	var oldest *reader
 	for step := range 30 {
@@ -109,7 +109,7 @@ func fill(t *testing.T, lists *Lists, random *rand.Rand) map[string][]byte {
 		for range random.IntN(200) {
 			key, value := randomWrite(random)
 			refs = append(refs, lists.Append(uint32(key[0]), key, value))
-			want[string(key)], newest[string(key)] = value, refs[len(refs)-1]
+			want[string(key)], keys[refs[len(refs)-1]] = value, key
 		}
 		r.Snapshot = lists.Snapshot() // it must have none of those
 		lists.Publish()
@@ -122,9 +122,8 @@ func fill(t *testing.T, lists *Lists, random *rand.Rand) map[string][]byte {
 		}
 	}
 	for _, ref := range refs {
-		key, value := lists.Current(ref)
-		if current := newest[string(key)] == ref; current && !sameValue(value, want[string(key)]) || !current && value != nil || !bytes.Equal(key, lists.Key(ref)) {
-			t.Fatalf("a write of %q has the value %q; it is the newest: %t", key, value, current)
+		if key, value := lists.Newest(ref); !bytes.Equal(key, keys[ref]) || !sameValue(value, want[string(key)]) {
+			t.Fatalf("a write of %q leads to %q, with the value %q", keys[ref], key, value)
 		}
 	}
 	oldest.check(t, random)

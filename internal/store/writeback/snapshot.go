@@ -27,6 +27,9 @@ func (s *Snapshot) Get(shard uint32, key []byte) (value []byte, found bool) {
 	return value, found
 }
 
+// Bytes is the size of a shard, which a Range must go through.
+func (s *Snapshot) Bytes(shard uint32) int { return len(s.lists[shard]) }
+
 // A Cursor goes through a range of keys in order. It sorts each shard when it gets there.
 type Cursor struct {
 	later     []list
