@@ -176,6 +176,7 @@ func (m *machine) putDecision(key []byte, d *schema.Decision, implied bool) []by
 	if d.State.Refused() { // details are free only as a part of what a posting costs, and a refusal makes none
 		detailBytes = 0
 	}
+	m.noteHoldDue(d.Due())
 	m.store(key, m.record, d.Due(), logentry.Note{Implied: implied, Free: int32(detailBytes)})
 	return m.record
 }

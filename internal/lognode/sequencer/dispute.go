@@ -46,6 +46,6 @@ func (s *Sequencer) refuseDisputed(j *job) {
 	nominated := len(j.nominees)
 	j.nominees = slices.DeleteFunc(j.nominees, func(key []byte) bool { return reach.Touches(engine.Sweep([][]byte{key}), disputed, s.executor) })
 	if len(j.nominees) < nominated {
-		j.queue.sweep.proof.through = 0 // a hold that is due may be left open
+		j.queue.sweep.voidProofs() // a hold that is due may be left open
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -24,13 +25,14 @@ type watermark struct {
 	importedThrough engine.Time
 }
 
-// proof is what a sweep of holds will have shown, once its last question is answered and its nominees have run.
+// proof is what a sweep of holds will have shown, once a question is answered and its nominees have run.
 type proof struct {
-	question   uint64
-	partitions cluster.PartitionSet
-	through    engine.Time // zero if it shows nothing
-	received   int         // nominees
-	answered   bool
+	question        uint64
+	askedAt         voting.Time
+	partitions      cluster.PartitionSet
+	through         engine.Time // zero if it shows nothing
+	received        int         // nominees
+	begun, answered bool
 }
 
 // watchForOverdueHolds tells the executor. Payments may wait meanwhile, so the stores are asked without waiting for a tick.
@@ -60,7 +62,7 @@ func (s *Sequencer) demandProof(ask *wire.Nominate) proof {
 	routes := s.now.Routes
 	s.lastQuestion++
 	ask.ID, ask.At = s.lastQuestion, routes.Applied
-	return proof{question: ask.ID, partitions: ask.Partitions.Without(routes.Uncovered), through: min(ask.Until, s.storesKnowHoldsThrough())}
+	return proof{question: ask.ID, askedAt: s.now.Now, partitions: ask.Partitions.Without(routes.Uncovered), through: min(ask.Until, s.storesKnowHoldsThrough())}
 }
 
 // storesKnowHoldsThrough is a time, on the clock of the holds, by which no hold is due that the stores have yet to apply.
@@ -78,37 +80,48 @@ func (s *Sequencer) storesKnowHoldsThrough() engine.Time {
 	if s.executor.Importing() || madeAfter < s.swept.importedThrough {
 		return 0
 	}
-	return madeAfter + engine.Time(engine.ShortestHold-s.now.HoldLag)
+	yetToBeMade := s.now.LogTime + engine.Time(engine.ShortestHold-s.now.HoldLag)
+	return min(yetToBeMade, s.executor.EarliestHoldDue()-1, s.overlay.earliestHoldDueAfter(applied)-1)
 }
 
-// take counts a slice of an answer. The last one tells whether any was lost.
-func (p *proof) take(m *wire.Nominees, kept int) {
-	if m.ID != p.question {
+// takeAnswer counts a slice of the answer to any open question. The last slice tells whether any was lost.
+func (s *Sequencer) takeAnswer(w *sweep, m *wire.Nominees, kept int) {
+	i := slices.IndexFunc(w.proofs, func(p proof) bool { return p.question == m.ID })
+	if i < 0 {
 		return
 	}
-	p.received += kept
-	if m.More {
+	p := &w.proofs[i]
+	if !p.begun { // its nominees run no sooner than now, and those that are not due by then stay open
+		p.begun, p.through, w.delay = true, min(p.through, s.holdsDueBy()), s.now.Now-p.askedAt
+	}
+	if p.received += kept; m.More {
 		return
 	}
-	p.answered = true
-	p.through = min(p.through, m.Through)
-	if uint64(p.received) != m.Total {
+	p.answered, p.through = true, min(p.through, m.Through)
+	if uint64(p.received) != m.Total || p.received >= s.limits.Nominees { // the store may have had more
 		p.through = 0
 	}
 }
 
-// raiseWatermark takes in the proofs that have become complete.
+// voidProofs is for a nominee that will not run, and which any open question may have brought.
+func (w *sweep) voidProofs() {
+	for i := range w.proofs {
+		w.proofs[i].through = 0
+	}
+}
+
+// raiseWatermark takes in the proofs that have become complete. Those of earlier questions can then add nothing.
 func (s *Sequencer) raiseWatermark() {
 	for _, w := range s.sweeps {
-		if !w.proof.answered || w.busy() {
-			continue
-		}
-		if w.nominees < s.limits.Nominees { // or else the store may have had more
-			for p := range w.proof.partitions.All() {
-				s.swept.byPartition[p] = max(s.swept.byPartition[p], w.proof.through)
+		for !w.busy() {
+			i := slices.IndexFunc(w.proofs, func(p proof) bool { return p.answered })
+			if i < 0 {
+				break
 			}
-			s.swept.lowest = slices.Min(s.swept.byPartition[:])
+			for p := range w.proofs[i].partitions.All() {
+				s.swept.byPartition[p] = max(s.swept.byPartition[p], w.proofs[i].through)
+			}
+			s.swept.lowest, w.proofs = slices.Min(s.swept.byPartition[:]), slices.Delete(w.proofs, 0, i+1)
 		}
-		w.proof = proof{}
 	}
 }

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/logentry"
 	"holdout/internal/format"
+	"holdout/internal/logpos"
 	"holdout/internal/wire"
 )
 
@@ -122,11 +124,11 @@ func TestAClockThatRacesDoesNotEndTheWaitForOverdueHolds(t *testing.T) {
 	s.want(s.insist(payment, nominateTimeout, intact), 0)
 }
 
-func TestOnlyAWholeAnswerToTheLastQuestionProvesThatNoHoldIsOverdue(t *testing.T) {
+func TestOnlyAWholeAnswerToAnOpenQuestionProvesThatNoHoldIsOverdue(t *testing.T) {
 	for name, spoil := range map[string]func(*wire.Nominees){
-		"the store cannot tell":        func(m *wire.Nominees) { m.Total, m.Through = 0, 0 },
-		"a slice is lost":              func(*wire.Nominees) {},
-		"it answers an older question": func(m *wire.Nominees) { m.Total, m.ID = 0, m.ID-1 },
+		"the store cannot tell":       func(m *wire.Nominees) { m.Total, m.Through = 0, 0 },
+		"a slice is lost":             func(*wire.Nominees) {},
+		"it answers another question": func(m *wire.Nominees) { m.Total, m.ID = 0, m.ID-1 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := afterAnOutage(t, "h")
@@ -238,4 +240,73 @@ func TestANewLeaderReleasesNoHoldUntilExpiryIsResumed(t *testing.T) {
 	}
 	s.seq.executor.ResumeExpiry()
 	s.want(s.insist(payment, 2*time.Second, intact), 0)
+}
+
+// farStores has each answer about holds arrive late, and the stores apply each entry twice as late, while other clients pay.
+func (s *stream) farStores(delay, duration time.Duration, each func()) {
+	type late struct {
+		at      time.Duration
+		answers []answer
+		applied logpos.Index
+	}
+	var ticks []late
+	for end := s.now + duration; s.now < end; {
+		s.tick()
+		each()
+		now := late{at: s.now, applied: s.last()}
+		for len(s.questions) > 0 {
+			for _, a := range s.takeAnswers() {
+				if m, ok := a.message.(*wire.Nominees); ok && m.Holds {
+					now.answers = append(now.answers, a)
+				} else {
+					s.deliver(a)
+				}
+			}
+		}
+		s.release()
+		ticks = append(ticks, now)
+		for i, then := range ticks {
+			if then.at+delay <= s.now && then.answers != nil {
+				s.deliver(then.answers...)
+				ticks[i].answers = nil
+			}
+			if then.at+2*delay <= s.now {
+				s.applied = max(s.applied, then.applied)
+			}
+		}
+	}
+}
+
+func TestAnswersThatAreAlwaysLateStillProveThatNoHoldIsOverdue(t *testing.T) {
+	for _, delay := range []time.Duration{nominateTimeout + TickEvery, 500 * time.Millisecond, 900 * time.Millisecond} {
+		s := afterAnOutage(t, "h")
+		s.do("HOLD long carol bob 60 EX 60")
+		ticks, overdue := 0, 0
+		s.farStores(delay, 10*time.Second, func() {
+			s.send(s.batch(fmt.Sprint("SET busy ", s.now)))
+			if ticks++; time.Duration(ticks)*TickEvery > 5*time.Second && s.seq.holdsMayBeOverdue() {
+				overdue++
+			}
+		})
+		if overdue > 0 {
+			t.Errorf("with answers after %v, holds may be overdue at %d of %d ticks", delay, overdue, ticks/2)
+		}
+	}
+}
+
+func TestALateAnswerNeverPassesOverAHoldThatIsDue(t *testing.T) {
+	s, made := afterAnOutage(t, "h"), 0
+	s.farStores(500*time.Millisecond, 10*time.Second, func() {
+		if made++; made%7 == 0 && made < 300 {
+			s.send(s.batch(fmt.Sprintf("HOLD h%d carol bob 1 EX %d", made, 1+made%3)))
+		}
+		for key, e := range s.stateAt(s.last()) {
+			if logentry.Urgent(e) && e.Due <= s.seq.swept.lowest {
+				t.Fatalf("%s is open and due at %d, though all holds have ended through %d", key, e.Due, s.seq.swept.lowest)
+			}
+		}
+	})
+	if s.seq.holdsMayBeOverdue() {
+		t.Error("holds may still be overdue")
+	}
 }

@@ -21,21 +21,22 @@ type layers struct {
 }
 
 type layer struct {
-	index        logpos.Index
-	proposedAt   voting.Time
-	stampedAfter engine.Time // none of its commands ran earlier
-	end          overlay.Position
-	bytes        int
-	bytesBefore  int // of all earlier layers, including those that have been dropped
+	index           logpos.Index
+	proposedAt      voting.Time
+	stampedAfter    engine.Time // none of its commands ran earlier
+	earliestHoldDue engine.Time // of the open holds that it has written
+	end             overlay.Position
+	bytes           int
+	bytesBefore     int // of all earlier layers, including those that have been dropped
 }
 
 // add makes a layer of all that was written since the last one.
-func (o *layers) add(index logpos.Index, now voting.Time, stampedAfter engine.Time) {
+func (o *layers) add(index logpos.Index, now voting.Time, stampedAfter, earliestHoldDue engine.Time) {
 	bytes := o.openBytes()
 	if bytes == 0 {
 		return
 	}
-	o.layers = append(o.layers, layer{index: index, proposedAt: now, stampedAfter: stampedAfter, end: o.values.Last(), bytes: bytes, bytesBefore: o.written})
+	o.layers = append(o.layers, layer{index: index, proposedAt: now, stampedAfter: stampedAfter, earliestHoldDue: earliestHoldDue, end: o.values.Last(), bytes: bytes, bytesBefore: o.written})
 	o.written, o.bytes = o.written+bytes, o.bytes+bytes
 }
 
@@ -57,6 +58,15 @@ func (o *layers) firstAfter(index logpos.Index) *layer {
 		return &o.layers[i]
 	}
 	return nil
+}
+
+// earliestHoldDueAfter is the first time at which a hold that was written above an index comes due.
+func (o *layers) earliestHoldDueAfter(index logpos.Index) engine.Time {
+	earliest := engine.NoHoldDue
+	for i := len(o.layers) - 1; i >= 0 && o.layers[i].index > index; i-- {
+		earliest = min(earliest, o.layers[i].earliestHoldDue)
+	}
+	return earliest
 }
 
 // bytesAfter is the size of the layers above an index.

@@ -154,7 +154,7 @@ func cutDown(j *job, view engine.View) {
 	lacking := func(c engine.Command) bool { return engine.Lacks(&c, view, nil) }
 	j.nominees = slices.DeleteFunc(j.nominees, func(key []byte) bool { return lacking(engine.Sweep([][]byte{key})) })
 	if w := j.queue.sweep; w != nil {
-		w.proof.through = 0
+		w.voidProofs()
 	}
 	j.narrow = nil
 	refusal := replyTooMuchToFetch
