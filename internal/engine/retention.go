@@ -57,7 +57,7 @@ func (x *Executor) LowerPostingRetention(setting time.Duration) {
 func (x *Executor) AddUptime(d time.Duration) {
 	x.uptime += Uptime(max(d, 0))
 	x.horizon = max(x.horizon, x.uptime-Uptime(x.retention))
-	x.postingHorizon = max(x.postingHorizon, x.uptime-Uptime(max(x.retention, x.postingRetention)))
+	x.postingHorizon = max(x.postingHorizon, x.uptime-Uptime(x.retentionOf(true)))
 }
 
 // forgetAt is the horizon, in whole seconds, at which an id that settles now is forgotten.
@@ -72,6 +72,13 @@ func (m *machine) sealedLapse() int64 {
 	return int64(stored.LapsesAt(time.Duration(m.uptime)) / time.Second)
 }
 
+func (m *machine) retentionOf(postings bool) time.Duration {
+	if postings {
+		return max(m.retention, m.postingRetention)
+	}
+	return m.retention
+}
+
 func (m *machine) horizonOf(postings bool) Uptime {
 	if postings {
 		return m.postingHorizon
@@ -84,7 +91,12 @@ func (m *machine) hasPassed(forgetAt int64, postings bool) bool {
 	return forgetAt != unsealed && logclock.Seconds(forgetAt) <= m.horizonOf(postings)
 }
 
-// whenPassed is the time at which it will have, unless an outage or a longer retention delays that.
+// whenPassed is the time at which it will have, unless an outage or another retention changes that. It goes by the uptime,
+// since the horizon stands still in a young cluster and after a longer retention. Earlier formats go by the horizon, and so come too soon.
 func (m *machine) whenPassed(forgetAt int64, postings bool) Time {
-	return m.now.Add(max(time.Duration(logclock.Seconds(forgetAt)-m.horizonOf(postings)), 0) + time.Second)
+	wait := time.Duration(logclock.Seconds(forgetAt) - m.horizonOf(postings))
+	if wait > 0 && m.format >= format.Sixth {
+		wait = time.Duration(logclock.Seconds(forgetAt)-m.uptime) + m.retentionOf(postings)
+	}
+	return m.now.Add(max(wait, 0) + time.Second)
 }

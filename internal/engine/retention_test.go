@@ -109,3 +109,33 @@ func TestPostingsHaveAHorizonOfTheirOwnThatNeverGoesBack(t *testing.T) {
 		keptFor(max(setting, testRetention))
 	}
 }
+
+func TestTheSumsOfARefundAreRewrittenOnlyWhenSomethingHasChanged(t *testing.T) {
+	w := newBank(t, format.Newest)
+	w.wait(time.Minute)
+	w.expect("TRANSFER t a b 30", "70")
+	w.expectCode("", "POST r REFUND t LEGS b a 1")
+	w.wait(2 * time.Second)
+	w.sweep() // which may find out when the postings lapse
+	sweepsFor := func(d time.Duration) (acted int64) {
+		for range 20 {
+			w.wait(d / 20)
+			for key := range w.stored {
+				if key[0] == NamespaceRefunds || key[0] == NamespaceRepaid {
+					acted += w.execute(Sweep([][]byte{[]byte(key)})).Int
+				}
+			}
+		}
+		return acted
+	}
+	if acted := sweepsFor(testRetention / 2); acted != 0 {
+		t.Errorf("in a young cluster it is rewritten %d times", acted)
+	}
+	w.x.RaiseRetention(20 * testRetention)
+	if acted := sweepsFor(19 * testRetention); acted != 1 {
+		t.Errorf("after a longer retention it is rewritten %d times", acted)
+	}
+	if acted := sweepsFor(2 * testRetention); acted != 1 {
+		t.Errorf("at the end of that retention it is swept %d times", acted)
+	}
+}
