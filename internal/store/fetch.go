@@ -161,16 +161,21 @@ func (s *Server) answerPostingFetches(ctx context.Context, queue <-chan *wire.Fe
 	for {
 		select {
 		case f := <-queue:
-			steps := 0
-			s.answer(f, func() error {
-				if steps++; steps > maxShortSteps && queue != s.longPostingFetches {
-					return errTakesLong
-				}
-				return s.wanted.check(f, s.Clock.Monotonic())
-			})
+			s.answer(f, s.pacePostingFetch(f, queue == s.postingFetches))
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// pacePostingFetch makes what a read calls between its steps.
+func (s *Server) pacePostingFetch(f *wire.Fetch, short bool) (onward func() error) {
+	steps := 0
+	return func() error {
+		if steps++; short && steps > maxShortSteps {
+			return errTakesLong
+		}
+		return s.wanted.check(f, s.Clock.Monotonic())
 	}
 }
 

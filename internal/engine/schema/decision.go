@@ -142,6 +142,10 @@ type Details struct {
 	Hold       []byte // the key of the hold that it names, if that countsPaid
 	HoldNumber uint64 // and that hold's number, since its id may be forgotten and used again
 	LaterAlls  []byte // what each leg after the first has moved by ALL
+
+	// FormerDeadline is what a hold's deadline was before the entry of the log that has moved it, so that a store
+	// can take that out of its index without reading the old record. Since format.Sixth.
+	FormerDeadline logclock.Deadline
 }
 
 // Inherit takes the reference of a hold or an original, unless the command has its own.
@@ -175,6 +179,7 @@ const (
 	hasLaterAlls
 	hasCountedOn
 	hasRef
+	hasFormerDeadline
 	firstUnknownFlag
 )
 
@@ -259,6 +264,7 @@ func (d *Decision) readDetails(r *codec.Reader) {
 	if flags&hasRef != 0 {
 		d.Ref = r.Bytes()
 	}
+	d.FormerDeadline = logclock.Deadline(optional(hasFormerDeadline, 0))
 	if d.Verb == VerbUnknown || flags >= firstUnknownFlag || flags&hasDeadline != 0 && !d.State.Ended() {
 		r.Fail()
 	}
@@ -293,7 +299,7 @@ func (d *Decision) appendDetails(b []byte) []byte {
 		when(d.From != nil && d.State != StateHeld, hasAccounts) | when(d.Drawn != 0, hasDrawn) |
 		when(d.Capture != 0, hasCapture) | when(d.EndedElsewhere, isEndedElsewhere) | when(d.Deadline != 0 && d.State.Ended(), hasDeadline) |
 		when(d.CountsPaid, countsPaid) | when(d.UpTo, isUpTo) | when(d.WhileOpen.Paid != 0, hasPaid) | when(d.Hold != nil, hasHold) | when(d.LaterAlls != nil, hasLaterAlls) |
-		when(d.CountedOn != 0, hasCountedOn) | when(d.Described && len(d.Ref) > 0, hasRef)
+		when(d.CountedOn != 0, hasCountedOn) | when(d.Described && len(d.Ref) > 0, hasRef) | when(d.FormerDeadline != 0, hasFormerDeadline)
 	b = codec.AppendUint(b, flags)
 	optional := func(b []byte, flag, n uint64) []byte {
 		if flags&flag != 0 {
@@ -326,7 +332,7 @@ func (d *Decision) appendDetails(b []byte) []byte {
 	if flags&hasRef != 0 {
 		b = codec.AppendBytes(b, d.Ref)
 	}
-	return b
+	return optional(b, hasFormerDeadline, uint64(d.FormerDeadline))
 }
 
 // Due is the expiry of an open hold. A settled id is never swept.

@@ -51,11 +51,17 @@ func IsEndedHold(record []byte) bool {
 	return len(record) > 0 && State(record[0]).Granted() && State(record[0]) != StateHeld
 }
 
-// EndedHoldDue returns the Due that such a hold had while it was open, so that a store can take it out of its expiry index
-// without reading the open record. It is zero if the hold had no deadline, or if the record is from before format.Third.
-func EndedHoldDue(key, record []byte) logclock.Time {
-	if !IsEndedHold(record) || !Sound(key, record) {
-		return 0
+// PastDues returns the Dues that a hold has had and has no more: before its deadline was moved, and when it ended. So a store can take
+// it out of its expiry index without reading the old record. Each is zero if there was none, or if the record's format does not tell.
+func PastDues(key, record []byte) (dues [2]logclock.Time) {
+	if !IsOpenHold(key, record) && !IsEndedHold(record) {
+		return dues
 	}
-	return DecisionOf(key, record).Deadline.Due()
+	var d Decision
+	defer func() { mustBeMalformed(recover()) }()
+	if DecodeDecision(key, record, &d); d.State.Ended() {
+		dues[1] = d.Deadline.Due()
+	}
+	dues[0] = d.FormerDeadline.Due()
+	return dues
 }

@@ -58,7 +58,7 @@ func queuesOf(holds bool) []queue {
 	if holds {
 		return []queue{holdQueue}
 	}
-	return []queue{keyQueue, largeHoldQueue, restQueue}
+	return []queue{keyQueue, restQueue, largeHoldQueue}
 }
 
 // FindExpired gives emit the keys that are due, a slice at a time. It acts on any error.
@@ -76,8 +76,11 @@ func (d *DB) FindExpired(ask wire.Nominate, emit func(keys [][]byte)) (through e
 	}
 	for _, q := range queuesOf(ask.Holds) {
 		upTo := p.Limit
-		if !ask.Holds && q != restQueue {
-			upTo = (len(p.seen) + p.Limit + 1) / 2 // the later queues get their share
+		switch q { // the later queues get their shares
+		case keyQueue:
+			upTo /= 2
+		case restQueue:
+			upTo -= upTo / 4
 		}
 		p.seenBytes = 0
 		p.searchWholeIndex(q, upTo)
@@ -121,7 +124,11 @@ func (d *DB) SweepExpiryIndex(holds bool) (more bool) {
 	for _, q := range queuesOf(holds) {
 		ask := wire.Nominate{Partitions: cluster.AllPartitions(), Until: min(max(d.Applied().Time, 0), latestDue)}
 		p := &expiryScan{Nominate: ask, replica: d, emit: func([][]byte) {}, seen: map[string]bool{}}
-		more = p.searchIndex(q, nil, sweepLookahead) != nil && (p.deleted > 0 || len(p.seen) == 0) || more
+		next := p.searchIndex(q, nil, sweepLookahead)
+		for next != nil && p.deleted == 0 { // a slice may have nothing but tombstones
+			next = p.searchIndex(q, next, sweepLookahead)
+		}
+		more = more || next != nil
 	}
 	return more
 }

@@ -13,6 +13,8 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
+	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/wire"
@@ -42,12 +44,14 @@ func newHoldRig(t *testing.T) *holdRig {
 
 func (r *holdRig) Lookup(key []byte) ([]byte, bool) { return r.records[string(key)], true }
 
-// each runs a command for each number from first up to end, all in one entry, which then leaves the buffer.
-func (r *holdRig) each(first, end int, command string) {
+// each runs some commands, between semicolons, for each number from first up to end, all in one entry, which then leaves the buffer.
+func (r *holdRig) each(first, end int, commands string) {
 	for n := first; n < end; n++ {
-		c, err := engine.Parse(bytes.Fields(fmt.Appendf(nil, command, n)))
-		must(r.T, err)
-		r.executor.Run(c)
+		for line := range bytes.SplitSeq(fmt.Appendf(nil, commands, n), []byte(";")) {
+			c, err := engine.Parse(bytes.Fields(line))
+			must(r.T, err)
+			r.executor.Run(c)
+		}
 	}
 	r.apply(r.executor.Finish().Effects...)
 }
@@ -131,3 +135,85 @@ func TestALargeValueIsNotReadWhenItExpires(t *testing.T) {
 }
 
 func (r *holdRig) flush() { must(r.T, errors.Join(r.writeBack(), r.pebble.Flush())) }
+
+// A batch has each id three times: in its record, and in each index.
+func TestABatchOfHoldsWithLongIDsStaysWithinTheBudget(t *testing.T) {
+	const holds, perEntry, idBytes = 2000, 10, 1000
+	r, id := newHoldRig(t), strings.Repeat("h", idBytes)+"%d"
+	for _, command := range []string{"HOLD " + id + " a0 a1 1 EX 60", "RELEASE " + id} {
+		var waiting int64
+		for first := 0; first < holds; first += perEntry {
+			before := r.writeBacks
+			if r.each(first, first+perEntry, command); r.writeBacks > before {
+				waiting = 0
+			} else if waiting += perEntry; 3*idBytes*waiting > r.Budget.WriteBack {
+				t.Fatalf("%.4s: %d holds wait for a write-back, and its budget is %d bytes", command, waiting, r.Budget.WriteBack)
+			}
+		}
+		r.flush()
+	}
+}
+
+func TestASearchEndsOnceItsKeysAreLarge(t *testing.T) {
+	const holds, idBytes = 6000, 1000
+	r := newHoldRig(t)
+	r.each(0, holds, "HOLD "+strings.Repeat("h", idBytes)+"%d a0 a1 1 EX 60")
+	if named := r.expired(false); named == 0 || named > 4<<20/idBytes {
+		t.Errorf("it names %d of %d holds with long ids", named, holds)
+	}
+}
+
+func TestTheSearchForHoldsReadsNoOtherRecordThatIsDue(t *testing.T) {
+	const refunds = 20_000
+	r := newHoldRig(t)
+	var sums []engine.Effect
+	for n := range uint64(refunds) {
+		due := engine.Time(1 + n*7919%refunds)
+		sums = append(sums, engine.Effect{Key: schema.RepaidKey(n), Value: schema.Refunds{Payment: n, CheckAt: due}.Head(), Due: due})
+	}
+	r.apply(sums...)
+	r.each(0, 1, "HOLD "+strings.Repeat("h", 1000)+"%d a0 a1 1 EX 60")
+	r.flush()
+	for search, mostReads := range []int64{refunds / 20, 20} { // it passes their entries once
+		ask, before := wire.Nominate{Partitions: cluster.AllPartitions(), Until: engine.Time(time.Hour), Limit: MaxExpiredKeys, Holds: true}, r.blockReads()
+		through := r.FindExpired(ask, func([][]byte) { t.Error("it names a hold that is not urgent") })
+		if reads := r.blockReads() - before; reads > mostReads || through.Millis() != time.Minute.Milliseconds() {
+			t.Errorf("search %d reads %d blocks, and says that no hold is due through %d", search, reads, through)
+		}
+	}
+	if named := r.expired(false); named != refunds+1 {
+		t.Errorf("the search for the rest names %d of %d records", named, refunds+1)
+	}
+}
+
+func TestAHoldWhoseDeadlineMovesLeavesNoEntryBehind(t *testing.T) {
+	const holds = 50
+	for name, entries := range map[string][]string{
+		"once":                 {"ADJUST a%[1]d h%[1]d 1 EX 120"},
+		"twice":                {"ADJUST a%[1]d h%[1]d 1 EX 120", "ADJUST b%[1]d h%[1]d 1 EX 180"},
+		"twice in an entry":    {"ADJUST a%[1]d h%[1]d 1 EX 120;ADJUST b%[1]d h%[1]d 1 EX 180"},
+		"and then its amount":  {"ADJUST a%[1]d h%[1]d 1 EX 120;ADJUST b%[1]d h%[1]d 2"},
+		"there and back":       {"ADJUST a%[1]d h%[1]d 1 EX 120", "ADJUST b%[1]d h%[1]d 1 EX 60"},
+		"and then it is ended": {"ADJUST a%[1]d h%[1]d 1 EX 120;CAPTURE h%[1]d;HOLD g%[1]d a0 a1 1 EX 90"},
+	} {
+		for _, between := range []string{"nothing", "a write-back", "a search"} {
+			t.Run(name+", with "+between, func(t *testing.T) {
+				r := newHoldRig(t)
+				r.executor = engine.NewExecutor(r, engine.Entry{Format: format.Sixth}, time.Hour, cluster.KnownSecret)
+				r.each(0, holds, "HOLD h%d a0 a1 1 EX 60")
+				r.flush()
+				for i, commands := range entries {
+					if r.each(0, holds, commands); between == "a write-back" {
+						r.flush()
+					} else if between == "a search" && i == len(entries)-1 {
+						r.expired(true)
+					}
+				}
+				r.flush()
+				if entries, named := r.indexEntries(), r.expired(true); entries != holds || named != holds {
+					t.Errorf("%d open holds have %d entries, and a search names %d", holds, entries, named)
+				}
+			})
+		}
+	}
+}

@@ -135,26 +135,25 @@ func (d *DB) writeBackBytes() (waiting, inBatch int64) {
 // divide appends a segment's records to the lists, except those of datasets, which it gathers in the order of the log.
 // The record of a hold that has ended goes to its archive, and also deletes the open hold.
 func (d *DB) divide(seg *mvcc.Segment) {
-	a, lists, filters := &d.absorber, d.unwritten.records, d.keyFilters.Load()
+	a, lists := &d.absorber, d.unwritten.records
 	a.archived, a.indexChanges = a.archived.emptied(), a.indexChanges[:0]
 	for i := range seg.Len() {
 		path, record := seg.Version(i)
 		key := keyspace.KeyOfPath(path)
-		if !a.archived.take(key, record.Value) {
-			if keyspace.KindOfPath(path) == keyspace.ScannedKind && schema.IsDeletion(key, record.Value) {
-				d.noteDeletion()
+		if a.archived.take(key, record.Value) {
+			if keyspace.IsID(key) && schema.IsEndedHold(record.Value) {
+				d.indexHold(lists.Append(shardOf(path), path, nil), path, record.Value)
 			}
-			if !cacheable(key) || !a.busy.IsReplaced(seg, i) { // or a few busy keys would fill the lists, and bring flush after flush
-				a.add(lists, path, record)
-			}
-			if schema.IsOpenHold(key, record.Value) {
-				d.listHoldEntry(key, record.Value)
-			}
-		} else if keyspace.IsID(key) && schema.IsEndedHold(record.Value) {
-			deletion := lists.Append(shardOf(path), path, nil)
-			if d.listHoldEntry(key, record.Value); filters.mayHave(openHolds, cluster.KeyHash(d.Secret, key)) {
-				a.removeFromIndex(deletion, path, record.Value)
-			}
+			continue
+		}
+		if keyspace.KindOfPath(path) == keyspace.ScannedKind && schema.IsDeletion(key, record.Value) {
+			d.noteDeletion()
+		}
+		if cacheable(key) && a.busy.IsReplaced(seg, i) { // or a few busy keys would fill the lists, and bring flush after flush
+			continue
+		}
+		if write := a.add(lists, path, record); schema.IsOpenHold(key, record.Value) {
+			d.indexHold(write, path, record.Value)
 		}
 	}
 }
@@ -164,30 +163,36 @@ func (d *DB) appendListings(listings []stored.Entry) error {
 	return d.appendTo(a, func(now engine.Times) error { return a.Archive.(statements.Archive).AppendEntries(listings, now) })
 }
 
-func (a *absorber) add(lists *writeback.Lists, path []byte, r Record) {
+func (a *absorber) add(lists *writeback.Lists, path []byte, r Record) writeback.Ref {
 	if r.Value == nil {
-		lists.Append(shardOf(path), path, nil)
-		return
+		return lists.Append(shardOf(path), path, nil)
 	}
 	a.encoded = r.Append(a.encoded[:0])
 	write := lists.Append(shardOf(path), path, a.encoded)
 	if r.Due != 0 {
 		a.indexChanges = append(a.indexChanges, indexChange{Deadline: writeback.Deadline{Due: int64(r.Due), Ref: write}, queue: queueOf(path, r), pathBytes: len(path)})
 	}
+	return write
 }
 
-// removeFromIndex takes the record of a hold that has ended, and the write that deletes the open one.
-func (a *absorber) removeFromIndex(deletion writeback.Ref, path, ended []byte) {
-	// A hold with very long names is in another queue, and the record that ends it is not much shorter than its own.
+// indexHold takes the record of a hold, open or ended, and its write in the lists. It brings the hold's
+// entry under its payer up to date, and removes the entries that Pebble may have for its past deadlines.
+func (d *DB) indexHold(write writeback.Ref, path, record []byte) {
+	// A hold with very long names is in another queue, and none of its records is much shorter than another.
 	const mayBeLargeBytes = 256
-	key := keyspace.KeyOfPath(path)
-	entry := writeback.Deadline{Due: int64(schema.EndedHoldDue(key, ended)), Ref: deletion}
-	if entry.Due == 0 {
+	a, key := &d.absorber, keyspace.KeyOfPath(path)
+	if d.listHoldEntry(key, record); !d.keyFilters.Load().mayHave(openHolds, cluster.KeyHash(d.Secret, key)) {
 		return
 	}
-	a.indexChanges = append(a.indexChanges, indexChange{entry, holdQueue, true, len(path)})
-	if len(key)+len(ended) > mayBeLargeBytes {
-		a.indexChanges = append(a.indexChanges, indexChange{entry, largeHoldQueue, true, len(path)})
+	for _, due := range schema.PastDues(key, record) {
+		if due == 0 {
+			continue
+		}
+		entry := writeback.Deadline{Due: int64(due), Ref: write}
+		a.indexChanges = append(a.indexChanges, indexChange{entry, holdQueue, true, len(path)})
+		if len(key)+len(record) > mayBeLargeBytes {
+			a.indexChanges = append(a.indexChanges, indexChange{entry, largeHoldQueue, true, len(path)})
+		}
 	}
 }
 
