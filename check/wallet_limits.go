@@ -11,6 +11,7 @@ type limits struct {
 	daily, monthly, ceiling, zone string // as ACCOUNT gives them, or empty
 	spentDay, spentMonth          int64
 	day                           int64 // on which the sums last changed, counted from 1970
+	series                        int   // how often sums have begun; a hold comes off only those that were kept when it was granted
 }
 
 func (l limits) counts() bool { return l.daily != "" || l.monthly != "" }
@@ -31,6 +32,7 @@ func (l *limits) setLimits(named map[string]string, now int64) {
 	}
 	if !counted {
 		l.spentDay, l.spentMonth, l.day = 0, 0, l.date(now)
+		l.series++
 	}
 }
 
@@ -97,7 +99,7 @@ func (d *draft) giveBack(kind string, h walletID, amount int64) {
 	if monthOf(h.day) == monthOf(after.day) {
 		after.spentMonth = max(0, after.spentMonth-amount)
 	}
-	if h.counted && after != before {
+	if h.counted && h.series == a.series && after != before {
 		a.limits = after
 		d.accounts[h.hold.from] = a
 	}

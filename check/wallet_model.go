@@ -37,6 +37,7 @@ type walletID struct {
 	endAmount       int64
 	counted         bool  // in the payer's sums, when it was granted
 	day             int64 // on which it was
+	series          int   // of those sums
 	paidInAll       int64 // LOOKUP's paid
 	refundedInAll   int64
 
@@ -264,7 +265,7 @@ func (d *draft) hold(c []string) {
 	payer := d.account(p.from)
 	d.ids[c[1]] = walletID{
 		state: "held", isHold: true, expires: named["EX"] != "", hold: p, first: p, left: amount, lookup: d.firstLeg(p, amount, 1),
-		counted: payer.counts(), day: payer.day,
+		counted: payer.counts(), day: payer.day, series: payer.series,
 	}
 	if d.remember(c[1], map[string]string{"": itoa(payer.available)}); upTo {
 		d.remember(c[1], map[string]string{"balance": itoa(payer.available), "amount": itoa(amount)})

@@ -37,6 +37,7 @@ type bookAccount struct {
 	limits               map[string]string // daily, monthly, ceiling and zone, as ACCOUNT gives them
 	date                 time.Time         // the midnight, in UTC, of the date to which the sums belong; zero while none are kept
 	spentDay, spentMonth int64
+	series               int // tells the present sums from those that were dropped
 }
 
 // today gives the account with the sums of the present.
@@ -69,7 +70,9 @@ func (b *book) setLimits(r request) {
 			limits[name] = value
 		}
 	}
-	a.limits = limits
+	if a.limits = limits; a.date.IsZero() {
+		a.series++
+	}
 	if b.accounts[r.account] = a; a.date.IsZero() || b.today(r.account).date.IsZero() {
 		b.accounts[r.account] = b.today(r.account)
 	}
@@ -92,14 +95,15 @@ func (b *book) beyondLimits(from, to string, debit, credit int64) []string {
 // count changes the sums for a posting.
 func (b *book) count(kind string, r request, payer string, amount int64) {
 	before := b.today(payer)
-	after, counted := before, b.ids[cmp.Or(r.other, r.id)].counted
+	hold := b.ids[cmp.Or(r.other, r.id)]
+	after, counted := before, hold.counted
 	switch {
 	case before.date.IsZero() || amount == 0:
 		return
 	case kind == "hold" || kind == "transfer" && r.link != "refund":
 		after.spentDay, after.spentMonth = capped(after.spentDay, amount), capped(after.spentMonth, amount)
 		b.accounts[payer] = after
-	case (kind == "release" || kind == "expire") && sameMonth(counted, before.date):
+	case (kind == "release" || kind == "expire") && hold.series == before.series && sameMonth(counted, before.date):
 		if after.spentMonth = max(after.spentMonth-amount, 0); counted.Equal(before.date) {
 			after.spentDay = max(after.spentDay-amount, 0)
 		}
@@ -121,6 +125,7 @@ type bookID struct {
 	captured, drawn     int64
 	total, givenBack    int64     // what it has paid its payee, and all refunds of that
 	counted             time.Time // the date on which its payer's sums counted it, if they did
+	series              int       // of those sums
 	hold, holdCursor    string    // of a POST that names a hold
 
 	paid, refunded map[[2]string]int64 // nil unless it is an original
@@ -397,7 +402,7 @@ func (b *book) decideOnce(r request) string {
 		receipt["amount"], d.shown["amount"] = fmt.Sprint(leg.amount), fmt.Sprint(leg.amount)
 		payer, refusals = leg.from, next.reserve(r, leg)
 		d.isHold, d.state, d.from, d.to, d.memo, d.held = true, "held", leg.from, leg.to, r.memo, leg.amount
-		if d.counted = b.today(leg.from).date; r.seconds > 0 {
+		if d.counted, d.series = b.today(leg.from).date, b.accounts[leg.from].series; r.seconds > 0 {
 			d.deadline = b.now + 1000*r.seconds
 		}
 	default:

@@ -10,6 +10,8 @@ import (
 //
 // Invariant: all money that leaves what an account has available is counted by spend, unless it is a refund.
 // Money that is captured was counted when it was held.
+//
+// Invariant: money that a hold gives back comes off only such sums as have counted it.
 
 // millisOfDay is the clock that TIME shows.
 func (m *machine) millisOfDay() int64 { return m.now.OfDay(m.skew).Millis() }
@@ -34,12 +36,17 @@ func (m *machine) judgeLimits(place, debit, credit int64) money.Verdict {
 
 // spend counts a debit of the next posting's payer.
 func (m *machine) spend(amount int64) {
-	money.Spend(&m.ledger.posting.From.Limits, m.millisOfDay(), amount)
+	payer := &m.ledger.posting.From
+	if payer.Held == 0 { // no hold from before the sums is left, so the account's postings need not carry the number any longer
+		payer.Limits.Since = 0
+	}
+	money.Spend(&payer.Limits, m.millisOfDay(), amount)
 }
 
 // postBack makes a posting that gives money of a hold back to its payer, who is loaded.
 func (m *machine) postBack(hold *schema.Decision, kind posting.Kind, amount int64) {
-	money.GiveBack(&m.ledger.posting.From.Limits, m.millisOfDay(), hold.CountedOn, amount)
+	l := &m.ledger.posting.From.Limits
+	money.GiveBack(l, m.millisOfDay(), money.CountedOn(l, hold.Number, hold.CountedOn), amount)
 	m.post(kind, amount)
 }
 

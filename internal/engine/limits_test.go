@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/engine/logclock"
+	"holdout/internal/engine/schema"
 	"holdout/internal/format"
 	"holdout/internal/posting"
 )
@@ -23,6 +24,7 @@ func (w *world) setClock(text string) {
 // newLimitedBank adds the account u, which has 1000 and some limits. It is noon on 15 January.
 func newLimitedBank(t *testing.T, limits string, lines ...string) *world {
 	w := newCardBank(t)
+	w.x.Activate(format.Sixth)
 	w.setClock("2027-01-15 12:00:00")
 	w.expectCode("", append([]string{"OPEN u 1000 " + limits}, lines...)...)
 	return w
@@ -133,9 +135,43 @@ func TestTheSumsAreKeptWhileEitherLimitIsSet(t *testing.T) {
 	w.expectCode("", "ALTER l7 u DAILY 9223372036854775807 FLOOR NONE", "TRANSFER again u b 5")
 	w.expectPairs("ACCOUNT u", "daily=9223372036854775807 spent_day=5")
 	w.expectCode("", "RELEASE h")
-	w.expectPairs("ACCOUNT u", "spent_day=0 spent_month=0")
+	w.expectPairs("ACCOUNT u", "spent_day=5 spent_month=5")
 	w.expectCode("", "POST huge FORCE LEGS u c 9223372036854775807 c u ALL u c 5")
 	w.expectPairs("ACCOUNT u", "spent_day=9223372036854775807 spent_month=9223372036854775807")
+}
+
+func TestAHoldFromBeforeALimitWasSetAgainMakesNoRoomUnderIt(t *testing.T) {
+	for _, limit := range []string{"DAILY", "MONTHLY"} {
+		for _, ending := range []string{"RELEASE h", "CAPTURE h 1", "ADJUST less h BY -99", "POST p HOLD h LEGS u b 1", expiry} {
+			w := newLimitedBank(t, limit+" 100", "HOLD h u b 10 EX 5", "ALTER off u "+limit+" NONE", "ADJUST more h 100",
+				"ALTER on u "+limit+" 100;HOLD later u b 30", "ALTER same u "+limit+" 100", "TRANSFER t u b 70")
+			if w.failOverIn(format.Sixth); ending == expiry {
+				w.resumeAndSweep()
+			} else {
+				w.expectCode("", ending)
+			}
+			w.expectCode("LIMIT", "TRANSFER above u b 1")
+			w.expectCode("", "RELEASE later")
+			w.expectPairs("ACCOUNT u", "spent_day=70 spent_month=70")
+		}
+	}
+}
+
+func TestAnAccountNamesTheBeginningOfItsSumsOnlyInFormat10AndWhileThatMatters(t *testing.T) {
+	since := func(w *world) uint64 {
+		a, _ := schema.AccountOf([]byte("aa"), w.stored["aa"].Value)
+		return a.Limits.Since
+	}
+	for _, v := range []format.Version{format.Fifth, format.Sixth} {
+		w := newBank(t, v)
+		w.expectCode("", "HOLD h a b 10", "ALTER on a DAILY 50")
+		if got := since(w); (got == w.last.Postings) != (v == format.Sixth) || v == format.Fifth && got != 0 {
+			t.Errorf("in format %d the sums begin at %d", v, got)
+		}
+		if w.expectCode("", "RELEASE h", "TRANSFER t a b 1"); since(w) != 0 {
+			t.Error("the number outlasts the holds")
+		}
+	}
 }
 
 func TestReleasedMoneyComesOffTheSumsOfTheDayAndTheMonthOfItsHold(t *testing.T) {

@@ -10,10 +10,13 @@ import (
 // Most accounts have the zero value, which takes no byte. Package money has the rules. Since format.Fifth.
 type Limits struct {
 	Daily, Monthly, Ceiling Limit
-	// The sums are those of Day and its month. All three are zero unless KeepsSums.
+	// The sums are those of Day and its month. They, Since and Day are zero unless KeepsSums.
 	SpentDay, SpentMonth int64
-	Day                  Day
-	Zone                 Zone
+	// Since is the number of the posting at which the sums began, if the account then had money held, and otherwise zero.
+	// The sums have no hold that was granted before it. Since format.Sixth.
+	Since uint64
+	Day   Day
+	Zone  Zone
 }
 
 // Limit is an amount plus one, so that zero is none.
@@ -87,15 +90,22 @@ func (l *Limits) AppendSetting(b []byte, place int) []byte {
 // storedDays is subtracted from a Day that is stored, which then takes two bytes from 2020 until 2064. An earlier one wraps, and takes five.
 const storedDays = EpochDay + 18262
 
-// Append appends the encoding, which a posting and an account's record share. It has at most 23 bytes while all amounts are below 268 million.
+// sinceFollows is added to a stored day. Readers of format.Fifth refuse a day of over 32 bits.
+const sinceFollows = 1 << 32
+
+// Append appends the encoding, which a posting and an account's record share. Without Since, it has at most 23 bytes while all amounts are below 268 million.
 //
-//	limits = zone, daily, monthly, ceiling, [spent on the day, spent in the month, day]
+//	limits = zone, daily, monthly, ceiling, [spent on the day, spent in the month, day, [since]]
 func (l *Limits) Append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(append(b, byte(l.Zone)), l.Daily), l.Monthly), l.Ceiling)
-	if l.KeepsSums() {
-		b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, uint64(l.SpentDay)), uint64(l.SpentMonth)), l.Day-storedDays)
+	if !l.KeepsSums() {
+		return b
 	}
-	return b
+	b = codec.AppendUint(codec.AppendUint(b, uint64(l.SpentDay)), uint64(l.SpentMonth))
+	if l.Since == 0 {
+		return codec.AppendUint(b, l.Day-storedDays)
+	}
+	return codec.AppendUint(codec.AppendUint(b, uint64(l.Day-storedDays)|sinceFollows), l.Since)
 }
 
 // ReadAt decodes what Append wrote at a place in b, and gives the place after it. That is beyond the end of b if the encoding is malformed.
@@ -112,7 +122,11 @@ func (l *Limits) ReadAt(b []byte, at int) (end int) {
 	if l.KeepsSums() {
 		spentDay, end = codec.UintAt(b, end)
 		spentMonth, end = codec.UintAt(b, end)
-		day, end = codec.UintAt(b, end)
+		if day, end = codec.UintAt(b, end); day&sinceFollows != 0 {
+			if l.Since, end = codec.UintAt(b, end); l.Since != 0 {
+				day -= sinceFollows
+			}
+		}
 		l.SpentDay, l.SpentMonth, l.Day = int64(spentDay), int64(spentMonth), Day(day)+storedDays
 	}
 	if max(daily, monthly, ceiling) > 1<<63 || l.SpentDay|l.SpentMonth < 0 || day>>32 != 0 || l.Zone < LeastZone || l.Zone > MostZone || !l.Any() {

@@ -41,6 +41,7 @@ func randomPostings(dice *rand.Rand, n int) []Posting {
 				l.Daily, l.Monthly, l.Ceiling, l.Zone = Limit(number()), Limit(number()), LimitOf(number())*Limit(dice.IntN(2)), LeastZone+Zone(dice.IntN(105))
 				if l.KeepsSums() {
 					l.SpentDay, l.SpentMonth, l.Day = number(), number(), Day(1+dice.IntN(200_000))
+					l.Since = uint64(number()) * uint64(dice.IntN(2))
 				}
 			}
 			return s

@@ -69,6 +69,15 @@ func Spend(l *posting.Limits, now, amount int64) {
 	}
 }
 
+// CountedOn gives the day on which an account's sums counted a hold, or zero if they never did. The hold has the number of its first
+// posting, and the day of the sums that were kept then. Those may have been dropped since, and others begun.
+func CountedOn(l *posting.Limits, number uint64, day posting.Day) posting.Day {
+	if number < l.Since {
+		return 0
+	}
+	return day
+}
+
 // GiveBack takes released money off the sums that have its hold. That was counted on some day, or never if that is zero.
 func GiveBack(l *posting.Limits, now int64, countedOn posting.Day, amount int64) {
 	if !l.KeepsSums() || countedOn == 0 {
@@ -90,7 +99,7 @@ func GiveBack(l *posting.Limits, now int64, countedOn posting.Day, amount int64)
 // StartOrDropSums is for limits that have just been set or removed. Sums that were kept, and still are, stay as they are.
 func StartOrDropSums(l *posting.Limits, now int64) {
 	if !l.KeepsSums() {
-		l.SpentDay, l.SpentMonth, l.Day = 0, 0, 0
+		l.SpentDay, l.SpentMonth, l.Since, l.Day = 0, 0, 0, 0
 	} else if l.Day == 0 {
 		l.Day = dayAt(now, l.Zone)
 	}

@@ -92,6 +92,13 @@ func (m *cardModel) giveBack(h *cardHold, amount int) {
 
 func (m *cardModel) alter(name string, daily, monthly, ceiling int) {
 	a := m.accounts[name]
+	if !a.keepsSums() {
+		for _, h := range m.holds {
+			if h.from == name {
+				h.counted = time.Time{}
+			}
+		}
+	}
 	if a.daily, a.monthly, a.ceiling = daily, monthly, ceiling; a.date.IsZero() || !a.keepsSums() {
 		*a = a.on(m.today)
 	}

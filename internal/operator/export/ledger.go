@@ -1,8 +1,10 @@
 package export
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 
 	"github.com/schollz/progressbar/v3"
@@ -10,10 +12,12 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/engine/ledgerrow"
+	"holdout/internal/engine/money"
 	"holdout/internal/engine/schema"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/backup"
 	"holdout/internal/operator/sheet"
+	"holdout/internal/operator/workdir"
 	"holdout/internal/posting"
 	"holdout/internal/storage/backupfile"
 )
@@ -39,19 +43,54 @@ func Ledger(ctx context.Context, o Options, stores *adminrpc.Client, reading bac
 		},
 		Visit: func(key, record []byte) error {
 			if key[0] == engine.NamespaceAccount {
-				return out.add(accountRow(rows.Account(key, record)))
-			} else if schema.IsOpenHold(key, record) {
-				return out.add(holdRow(rows.Hold(key, record)))
+				a := rows.Account(key, record)
+				if a.Limits.Since != 0 {
+					work.Put(string(key), bytes.Clone(record))
+				}
+				return errors.Join(out.add(accountRow(a)), work.CheckpointIfDue())
+			} else if !schema.IsOpenHold(key, record) {
+				return nil
 			}
-			return nil
+			h, knowsPaid := rows.Hold(key, record)
+			if h.Day == 0 {
+				return out.add(holdRow(h, knowsPaid))
+			}
+			work.Put(string(key), bytes.Clone(record))
+			return work.CheckpointIfDue()
 		},
 		Finished: func() { bar.Add(1) },
 	})
+	if err == nil {
+		err = addCountedHolds(work, rows, out)
+	}
 	if err != nil {
 		return Summary{}, err
 	}
 	summary.Rows = state.Rows
 	return summary, out.join(ctx, o.File)
+}
+
+// addCountedHolds adds the holds that were counted when they were granted. They wait in the work directory until all accounts have been read,
+// since only its payer tells whether a hold is in the present sums. An import would take one that has a day off those sums at its release.
+func addCountedHolds(work *workdir.Dir, rows *engine.RowReader, out *parts[ledgerRow]) error {
+	if err := work.Checkpoint(); err != nil {
+		return err
+	}
+	return work.Each(func(name string, record []byte) error {
+		key := []byte(name)
+		if key[0] == engine.NamespaceAccount {
+			return nil
+		}
+		h, knowsPaid := rows.Hold(key, record)
+		d := schema.DecisionOf(key, record)
+		payer, err := work.Get(string(d.From))
+		if err != nil {
+			return err
+		} else if payer != nil {
+			h.Day = money.CountedOn(new(rows.Account(d.From, payer).Limits), d.Number, h.Day)
+		}
+		return out.add(holdRow(h, knowsPaid))
+	})
 }
 
 type ledgerRow struct {
