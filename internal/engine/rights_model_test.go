@@ -152,7 +152,9 @@ func (a *audit) stepAs(u bookUser) {
 		c, _ = Script([]byte(line), words(strings.Join(append([]string{r.id, r.other}, auditAccounts...), " ")), nil, false)
 	case c.IsConstant():
 	case form == "MULTI":
-		c, want = Transaction([]Command{c}, nil), "["+want+"]"
+		if c = Transaction([]Command{c}, nil); objection == "" {
+			want = "[" + want + "]"
+		}
 	case form == "RESEND":
 		c = Transaction([]Command{mustParse(a.t, "RESEND"), c}, nil)
 	}

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 
 	"holdout/internal/engine/command"
@@ -35,7 +37,7 @@ func Transaction(cmds []Command, watches []Watch) Command {
 	return d.Pack()
 }
 
-// exec runs all the commands under one stamp. One that fails does not undo the others, except in a RESEND.
+// exec runs all the commands under one stamp. One that fails does not undo the others, except by NOPERM or in a RESEND.
 func (m *machine) exec(o command.Operation) Reply {
 	if m.watchFailed(o) {
 		return Reply{Kind: KindNilArray}
@@ -45,9 +47,40 @@ func (m *machine) exec(o command.Operation) Reply {
 	}
 	replies := make([]Reply, o.Values.Left)
 	for i := 0; i < len(replies) && !m.mustStop(); i++ {
-		m.execute(o.Values.Bytes(), &replies[i])
+		if m.execute(o.Values.Bytes(), &replies[i]); IsNOPERM(&replies[i]) {
+			m.discard("MULTI", i, &replies[i])
+		}
 	}
 	return Array(replies...)
+}
+
+// discardedFormat is the error of a transaction that one of its commands has undone.
+const discardedFormat = "%s nothing of the %s took effect, because command %d of its MULTI got: "
+
+// discard has the running transaction undone, for the failure of its command number i.
+func (m *machine) discard(what string, i int, failure *Reply) {
+	code := "ERR"
+	if IsNOPERM(failure) {
+		code = "NOPERM"
+	}
+	m.resending.undo(fmt.Sprintf(discardedFormat, code, what, i+1) + string(failure.Text))
+}
+
+// IsNOPERM reports whether a command was refused for lack of a right.
+func IsNOPERM(reply *Reply) bool {
+	return reply.Kind == KindError && bytes.HasPrefix(reply.Text, []byte("NOPERM "))
+}
+
+// Culprit gives the part of a transaction that its error blames. For any other command or error it gives c.
+func Culprit(c Command, failure *Reply) Command {
+	var number int
+	if c.Code() == command.OpExec {
+		fmt.Sscanf(string(failure.Text), discardedFormat, new(string), new(string), &number) // any other text leaves the number at zero
+	}
+	for parts := c.Unpack().Values; number > 0 && parts.Left > 0; number-- {
+		c = Command{Body: parts.Bytes()}
+	}
+	return c
 }
 
 // Watch is a name that a connection watches, with what its WATCH saw.

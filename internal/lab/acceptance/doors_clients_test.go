@@ -97,7 +97,7 @@ func (d *doors) tryPayments(t *testing.T) {
 	for _, lift := range []string{"OPEN x 1", "OPEN x 0 UNLIMITED", "OPEN x 0 FLOOR -1", "ALTER x wallet FLOOR 0", "POST x FORCE LEGS wallet till 1"} {
 		script := "redis.call('" + strings.ReplaceAll(lift, " ", "','") + "')"
 		app.pipeline(lift, "-NOPERM", "MULTI", "+OK", lift, "-NOPERM", "EXEC", "-EXECABORT", "EVAL \""+script+"\" 3 x wallet till", "-NOPERM")
-		app.pipeline("MULTI", "+OK", "EVAL \""+script+"\" 3 x wallet till", "+QUEUED", "EXEC", "*1 -NOPERM")
+		app.pipeline("MULTI", "+OK", "EVAL \""+script+"\" 3 x wallet till", "+QUEUED", "EXEC", "-NOPERM")
 	}
 	d.call(t).pipeline(d.auth("read-write"), "+OK", "OPEN mint 0 UNLIMITED", ":1")
 	app.pipeline("TRANSFER x mint wallet 1", "-NOPERM", "POST x LEGS mint wallet 1", "-NOPERM", "HOLD x mint wallet 1", "-NOPERM")

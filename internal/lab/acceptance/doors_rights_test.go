@@ -74,8 +74,9 @@ func (d *doors) tryRights(t *testing.T) {
 		shop(command, refused, inScript(command), refused, "MULTI", "OK", "RESEND", "QUEUED", command, refused, "EXEC", "^EXECABORT")
 	}
 	for _, command := range []string{"CAPTURE card 1", "RELEASE card", "ADJUST x card 1", "LOOKUP own", "LOOKUP freeze"} {
-		shop(command, refused, inScript(command), refused, "MULTI", "OK", command, "QUEUED", "EXEC", `^\[NOPERM `)
+		shop(command, refused, inScript(command), refused, "MULTI", "OK", command, "QUEUED", "EXEC", refused)
 		shop("MULTI", "OK", "RESEND", "QUEUED", "TRANSFER x shop:1 vat 1", "QUEUED", command, "QUEUED", "EXEC", refused)
+		shop("MULTI", "OK", "POST x FORCE LEGS shop:1 vat 1", "QUEUED", command, "QUEUED", "EXEC", refused)
 	}
 	shop("LOOKUP x", unknown, "LOOKUP card", "state held.* held 50", "LOOKUP gift", "from cust:zed", "SET cust:ann key", "OK", "SCAN 0", `^\[\d+ \[`)
 
