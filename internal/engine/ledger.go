@@ -26,6 +26,8 @@ type ledger struct {
 	// largeCommand tells that the running command has a block to itself, which may be huge. Its ids are then
 	// described in place, so that a LOOKUP, which is cheap for a client, never fetches more than LargeBlockBytes.
 	largeCommand bool
+
+	report func(fault any) // see Executor.Contain
 }
 
 // keepsLedger reports whether the position is of format.Third or later, as all that an executor makes are. A read may not know the format, but every such entry has a retention.

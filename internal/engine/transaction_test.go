@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"holdout/internal/format"
@@ -27,5 +28,29 @@ func TestAMULTIInWhichACommandGetsNOPERMHasNoEffect(t *testing.T) {
 				t.Errorf("an error that names no command blames opcode %d", culprit.Code())
 			}
 		})
+	}
+}
+
+func TestAScriptChangesNothingForTheCommandsBehindIt(t *testing.T) {
+	script, _ := Script([]byte("GET k"), words("k"), nil, false)
+	w := newBank(t, format.Fifth)
+	w.expectCode("", "OPEN firm 0 UNLIMITED", "POST payroll LEGS"+strings.Repeat(" firm b 1", MaxWeight), "HOLD h a b 1")
+	parts := []Command{script}
+	for i := range 20 { // they read more than scripts may
+		parts = append(parts, mustParse(t, fmt.Sprint("POST back", i, " REFUND payroll LEGS b firm 1")))
+	}
+	c := Transaction(parts, nil).Limited(1 << 10)
+	reply := w.do(c)
+	for tries := 0; reply.Kind == KindDeferred && tries < 3; tries++ {
+		reply = w.do(c.Limited(min(2*reply.Need().Longest, MaxValueBytes)))
+	}
+	if reply.Kind != KindArray {
+		t.Errorf("the refunds get %s", show(reply))
+	}
+	w.expect("BALANCE b", "[[9980, 0]]")
+
+	w.x.SetHoldsOverdue(true)
+	if got := show(w.do(Transaction([]Command{script, mustParse(t, "BALANCE a")}, nil))); got != "[nil, [[99, 1]]]" {
+		t.Errorf("a BALANCE, which waits for overdue holds only in a script, gets %s", got)
 	}
 }

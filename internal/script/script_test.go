@@ -3,6 +3,7 @@ package script
 import (
 	"fmt"
 	"math"
+	"runtime/debug"
 	"strings"
 	"testing"
 
@@ -321,5 +322,21 @@ func TestNamesAndCommentsAreThoseOfLua51(t *testing.T) {
 		"goto done ::done:: return 1": "-ERR Error compiling script",
 	} {
 		w.expect(w.script(source, "", ""), want)
+	}
+}
+
+func TestAFaultOfTheEngineInAScriptIsReportedWithItsStack(t *testing.T) {
+	for _, call := range []string{`redis.call('CAPTURE', 'h')`, `redis.pcall('CAPTURE', 'h')`, `pcall(redis.call, 'CAPTURE', 'h') redis.call('CAPTURE', 'h')`} {
+		w := newBank(t)
+		withoutHold := w.stored["aann"]
+		w.do("HOLD h ann shop 5 => 95")
+		w.stored["aann"] = withoutHold
+		var reports []string
+		w.x.Contain(func(fault any) { reports = append(reports, fmt.Sprint(fault, string(debug.Stack()))) })
+		w.expect(w.script(`redis.call('SET', 'k', 1) `+call, "k h", ""), "-ERR the command met a fault in the server")
+		if len(reports) != 1 || !strings.Contains(reports[0], "is drawn on a hold") || !strings.Contains(reports[0], "money.Apply") {
+			t.Errorf("%s is reported as %q", call, reports)
+		}
+		w.do("GET k => nil", "TRANSFER t ann shop 1 => 99")
 	}
 }
