@@ -113,7 +113,7 @@ func (m *machine) importAccount(key []byte, row *ledgerrow.Account) Reply {
 func (m *machine) hasValuesOf(key []byte, a *money.Account, row ledgerrow.Account) bool {
 	if a.Held < row.Held {
 		key = schema.SiblingKey(NamespaceOpening, key)
-		if _, toHold := schema.DecodeOpening(key, m.read(key)); toHold != row.Held {
+		if schema.DecodeOpening(key, m.read(key)).ToHold != row.Held {
 			return false
 		}
 	}

@@ -80,6 +80,21 @@ func TestARESENDKeepsTheLimitsOfAnOPEN(t *testing.T) {
 	w.expectUndone(parseLine(t, "RESEND;OPEN a 0 DAILY 5"), "ERR", "EXISTS")
 }
 
+func TestAResentOPENDoesNotLoseItsLimitsToAnotherOPEN(t *testing.T) {
+	for _, limits := range []string{"DAILY 5", "MONTHLY 0", "CEILING 9", "ZONE +01:00", "DAILY 7 CEILING 9"} {
+		for _, v := range []format.Version{format.Fifth, format.Sixth} {
+			w := newBank(t, v)
+			w.expectCode("", "OPEN bare 0", "OPEN other 3 DAILY 7", "OPEN survivor 3 "+limits, "RESEND;OPEN survivor 3 "+limits)
+			w.expectUndone(parseLine(t, "RESEND;INCR n;OPEN bare 0 "+limits), "ERR", "EXISTS only the limits differ")
+			w.expectUndone(parseLine(t, "RESEND;OPEN other 3 "+limits), "ERR", "EXISTS only the limits differ")
+			w.expectCode("", "ALTER mend bare "+limits, "RESEND;OPEN bare 0 "+limits, "ALTER change survivor DAILY 1 MONTHLY 1 CEILING 1 ZONE -01:00")
+			if v == format.Sixth { // only then does an account remember the limits with which it was opened
+				w.expectCode("", "RESEND;OPEN survivor 3 "+limits)
+			}
+		}
+	}
+}
+
 func TestARefundIsNeitherCheckedNorCountedAndLowersNoSum(t *testing.T) {
 	w := newLimitedBank(t, "DAILY 50", "HOLD h u b 50", "CAPTURE h", "ALTER shop b DAILY 0", "ALTER top u CEILING 0",
 		"POST r REFUND h LEGS b u 10", "POST s REFUND h DRAWS FORCE LEGS b u 10")

@@ -102,23 +102,37 @@ func ChargedAccountBytes(a *posting.Balances) int {
 	return 1 + command.IntBytes(a.Available) + command.IntBytes(a.Held)
 }
 
-// DecodeOpening also tells how much of an imported account's balance was to be set aside by its holds.
-func DecodeOpening(key, record []byte) (o command.Opening, toHold int64) {
+// Opening is the record of how an account was opened. One that is all zero is not stored.
+//
+//	record = balance, floor, [to hold, [limits]]
+type Opening struct {
+	command.Opening
+	ToHold int64          // how much of an imported account's balance was to be set aside by its holds
+	Limits posting.Limits // since format.Sixth
+}
+
+func DecodeOpening(key, record []byte) (o Opening) {
 	if record == nil {
-		return o, 0
+		return o
 	}
 	r := codec.NewReader(record)
 	if o.Balance, o.Floor = r.Int(), r.Int(); r.Len() > 0 {
-		toHold = r.Int()
+		o.ToHold = r.Int()
+	}
+	if limits := r.Rest(); len(limits) > 0 && o.Limits.ReadAt(limits, 0) != len(limits) {
+		r.Fail()
 	}
 	MustBeWhole(r, key, record)
-	return o, toHold
+	return o
 }
 
-func EncodeOpening(o command.Opening, toHold int64) []byte {
+func (o *Opening) Encode() []byte {
 	record := codec.AppendInt(codec.AppendInt(nil, o.Balance), o.Floor)
-	if toHold != 0 {
-		record = codec.AppendInt(record, toHold)
+	if o.ToHold != 0 || o.Limits.Any() {
+		record = codec.AppendInt(record, o.ToHold)
+	}
+	if o.Limits.Any() {
+		record = o.Limits.Append(record)
 	}
 	return record
 }
