@@ -1,6 +1,6 @@
 # A lost POST with ALL in a later leg cannot be resent from its receipt
 
-Fixed in format 9 by the first option, for up to 50 such legs: see [card holds](card-holds.md#the-amounts-of-later-alls).
+Fixed in format 9 by the first option, for up to 50 such legs: see [card holds](card-holds.md#the-amounts-of-later-alls). [A later fix](bug-lost-sweep-cannot-be-resent.md) removed that bound.
 
 **What happens.** `POST payout LEGS seller fees 30 seller bank ALL` answers with `amount` 30 and `balance` 0, whatever the second leg moved. LOOKUP also gives only the first leg.
 If a restore or a forced recovery loses that write, its postings are lost too. The runbook says to replace ALL by the amount that it moved, and the client was never told that amount.

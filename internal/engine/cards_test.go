@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/engine/schema"
 	"holdout/internal/format"
 	"holdout/internal/posting"
 )
@@ -297,7 +298,7 @@ func TestTheLongestRecordsOfIDsFitTheArchive(t *testing.T) {
 	w := newCardBank(t, spell("OPEN $a 9000000000000000000"), spell("OPEN $b 0"), spell("HOLD $h $a $b 5000000000000000000 MEMO $m EX 99999"))
 	for _, line := range []string{
 		"POST $p HOLD $h MEMO $m LEGS $a $b 4000000000000000000" + strings.Repeat(" $a $b 1", 9),
-		"POST $q MEMO $m LEGS $a $b 1" + strings.Repeat(" $a c ALL c $a ALL", mostLaterAlls/2),
+		"POST $q MEMO $m LEGS $a $b 1" + strings.Repeat(" $a c ALL c $a ALL", schema.MostLaterAlls/2),
 	} {
 		if reply := w.do(mustParse(t, spell(line)).By(NewLogin(strings.Repeat("u", 64), false), format.Fifth)); reply.Kind != KindMap {
 			t.Fatalf("%.200s", show(reply))
@@ -324,7 +325,6 @@ func TestTheReceiptOfAPOSTTellsWhatEachALLMoved(t *testing.T) {
 	w.failOverIn(format.Fifth)
 	w.expect(payout, show(again))
 	w.expectPairs("POST first LEGS c a ALL a b 1", "amount=90 all")
-	w.expectPairs("POST many LEGS a b 1"+strings.Repeat(" a b ALL", mostLaterAlls+2), "all")
 	newBank(t, format.Fourth).expectPairs("POST payout LEGS a b 3 a b ALL", "all")
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/overlay"
+	"holdout/internal/engine/reach"
 	"holdout/internal/engine/schema"
 	"holdout/internal/keyhash"
 	"holdout/internal/posting/stored"
@@ -56,8 +57,12 @@ func (b Batch) Prepare(secret keyhash.Secret) *Table {
 func (t *Table) listNeeded(c *Command, p *preparedCommand) {
 	p.firstKey = uint32(len(t.needed))
 	if code := command.Opcode(c.Body[0]); code.Ids() > 0 && !code.MayFollow() { // as most commands, it needs just the keys that it names
-		for keys := command.ListAt(c.Body[2:]); keys.Left > 0; {
+		named := command.ListAt(c.Body[2:])
+		for keys := named; keys.Left > 0; {
 			t.needed = append(t.needed, t.Want(keys.Bytes()))
+		}
+		if reach.MayKeepAllsAside(code, named.Left-1) { // it comes last, since only a repeat reads it
+			t.needed = append(t.needed, t.Want(schema.SiblingKey(NamespaceRefunds, named.Bytes())))
 		}
 	} else {
 		(&shortfall{preparing: t}).command(c)

@@ -42,7 +42,7 @@ const mostNameBytes = 3 * (1 + MaxNameBytes)
 func (m *machine) putPayeeAside(id []byte, d *schema.Decision) {
 	if len(id)+len(d.Hold)+len(d.From)+len(d.To) > mostNameBytes {
 		key, r := m.noRefunds(id, d.Number, m.forgetAt())
-		r.Payee, d.To = d.To, nil
+		r.Aside, d.To = d.To, nil
 		m.putRefunds(key, r)
 	}
 }

@@ -46,7 +46,7 @@ func MayRefund(code command.Opcode) bool {
 	return code == command.OpPostRefund || code == command.OpEval
 }
 
-// SiblingOf is the key, if there is one, that a command reads under the same name as a key that it names.
+// SiblingOf is the key, if there is one, that a command reads under the same name as a key that it names. o has the keys after that one.
 func SiblingOf(o *command.Operation, key []byte) []byte {
 	switch {
 	case o.WatchesAccounts():
@@ -54,8 +54,15 @@ func SiblingOf(o *command.Operation, key []byte) []byte {
 	case o.Code == command.OpOpen && o.Flags.Has(command.FlagStrict), o.Code == command.OpEval && key[0] == command.NamespaceAccount,
 		o.Code == command.OpImportAccount && o.Flags.Has(command.FlagHolds):
 		return schema.SiblingKey(command.NamespaceOpening, key)
+	case MayKeepAllsAside(o.Code, o.Keys.Left) && key[0] == command.NamespaceID:
+		return schema.SiblingKey(command.NamespaceRefunds, key)
 	}
 	return nil
+}
+
+// MayKeepAllsAside reports whether a command whose legs name so many accounts may have more amounts of ALL than the record of its id can keep.
+func MayKeepAllsAside(code command.Opcode, accounts int) bool {
+	return code == command.OpPost && accounts > 2*(1+schema.MostLaterAlls)
 }
 
 // CitationKey asks for the command of a posting, if a limit on values pays for that. Up to LargeBlockBytes are free, as they are without AT.

@@ -148,6 +148,9 @@ type Details struct {
 	FormerDeadline logclock.Deadline
 }
 
+// MostLaterAlls is how many of those amounts a record may have. It keeps the record within a block of the stores' archive.
+const MostLaterAlls = 50
+
 // Inherit takes the reference of a hold or an original, unless the command has its own.
 func (d *Details) Inherit(ref []byte) {
 	if len(d.Ref) == 0 {
@@ -374,7 +377,7 @@ func (d *Decision) PayeeLiesAside() bool { return d.Hold != nil && d.Described &
 // RestorePayee takes the payee of a POST from the record of its refunds, if its names were too long for one record. The name is empty if the record was not at hand.
 func (d *Decision) RestorePayee(r *Refunds) {
 	if d.PayeeLiesAside() {
-		d.To = append([]byte{command.NamespaceAccount}, r.Payee[min(1, len(r.Payee)):]...)
+		d.To = append([]byte{command.NamespaceAccount}, r.Aside[min(1, len(r.Aside)):]...)
 	}
 }
 

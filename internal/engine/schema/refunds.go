@@ -17,7 +17,7 @@ type Refunds struct {
 	Payment  uint64        // see decision.payment; a record with another number is left from an earlier use of the id
 	ForgetAt int64         // by the horizon of postings, or else as in the original's record
 	CheckAt  logclock.Time // when to see whether the horizon has reached ForgetAt
-	Payee    []byte        // see putPayeeAside
+	Aside    []byte        // what the record of the id has no room for: see the engine's putPayeeAside and keepAlls
 	Sums     []byte        // each pair that has been refunded, in rising order, and its sum
 }
 
@@ -49,11 +49,11 @@ func (r Refunds) sound() bool {
 	return true
 }
 
-const payeeTag = 1
+const asideTag = 1
 
 // Head is all of the record but its sums.
 func (r Refunds) Head() []byte {
-	return codec.AppendSoleField(codec.AppendInt(codec.AppendInt(codec.AppendUint(nil, r.Payment), r.ForgetAt), r.CheckAt), payeeTag, r.Payee)
+	return codec.AppendSoleField(codec.AppendInt(codec.AppendInt(codec.AppendUint(nil, r.Payment), r.ForgetAt), r.CheckAt), asideTag, r.Aside)
 }
 
 func DecodeRefunds(key, record []byte) Refunds {
@@ -61,7 +61,7 @@ func DecodeRefunds(key, record []byte) Refunds {
 		return Refunds{}
 	}
 	in := codec.NewReader(record)
-	r := Refunds{Payment: in.Uint(), ForgetAt: in.Int(), CheckAt: logclock.Time(in.Int()), Payee: in.SoleField(payeeTag), Sums: in.Rest()}
+	r := Refunds{Payment: in.Uint(), ForgetAt: in.Int(), CheckAt: logclock.Time(in.Int()), Aside: in.SoleField(asideTag), Sums: in.Rest()}
 	MustBeWhole(in, key, record)
 	return r
 }

@@ -27,7 +27,7 @@ type acknowledged struct {
 	named   string // the parts that succeeded, with every amount; semicolons divide them
 	ordered string // the hold or the altered account, within which the order counts
 	counted string // the id of its payment, if it also has a write without an id
-	hadAll  bool
+	first   string // as it was sent, if it had ALL
 }
 
 // shopper is a client with an account of its own, which it keeps at about zero. So nearly every write needs an earlier one.
@@ -45,20 +45,23 @@ func (s *shopper) spell(round int, text string) string {
 
 func (s *shopper) shop(round int) {
 	const payScript = "redis.call('TRANSFER',KEYS[1],KEYS[2],KEYS[3],5);return(redis.call('INCRBY',KEYS[4],5))"
+	sweep := func(first, later string) string {
+		return "POST rest# LEGS ME purse# " + first + strings.Repeat(" ME shop "+later, 52)
+	}
 	for _, w := range []struct {
 		sent []string
 		acknowledged
 	}{
-		{[]string{"OPEN purse# 0"}, acknowledged{}},
+		{[]string{"OPEN purse# 0 CEILING 12"}, acknowledged{}},
 		{[]string{"TRANSFER topup# bank ME 100"}, acknowledged{}},
 		{[]string{"HOLD ride# ME shop 50 EX 3600"}, acknowledged{ordered: "ride#"}},
 		{[]string{"ADJUST more# ride# 70"}, acknowledged{ordered: "ride#"}},
-		{[]string{"POST fare# HOLD ride# KEEP LEGS ME shop 10"}, acknowledged{ordered: "ride#"}},
+		{[]string{"POST fare# HOLD ride# KEEP LEGS ME shop 10 ME bank 0"}, acknowledged{ordered: "ride#"}},
 		{[]string{"CAPTURE ride#"}, acknowledged{ordered: "ride#", named: "CAPTURE ride# 60"}},
 		{[]string{"TRANSFER buy# ME shop 20", "TRANSFER tip# purse# shop 1", "INCRBY spent-ME 20"}, acknowledged{counted: "buy#", named: "TRANSFER buy# ME shop 20;INCRBY spent-ME 20"}},
 		{[]string{"POST back# REFUND buy# LEGS shop ME 7"}, acknowledged{}},
 		{[]string{"EVAL " + payScript + " 4 fee# ME shop fees-ME"}, acknowledged{counted: "fee#", named: "TRANSFER fee# ME shop 5;INCRBY fees-ME 5"}},
-		{[]string{"POST rest# LEGS ME purse# ALL"}, acknowledged{hadAll: true, named: "POST rest# LEGS ME purse# 12"}},
+		{[]string{sweep("ALL", "ALL")}, acknowledged{first: sweep("ALL", "ALL"), named: sweep("12", "0")}},
 		{[]string{"TRANSFER gift# purse# NEXT 12"}, acknowledged{}},
 		{[]string{"ALTER freeze# purse# STATE FROZEN"}, acknowledged{ordered: "purse#"}},
 		{[]string{"ALTER close# purse# STATE CLOSED"}, acknowledged{ordered: "purse#"}},
@@ -77,7 +80,7 @@ func (s *shopper) shop(round int) {
 		if w.named == "" {
 			w.named = w.sent[0]
 		}
-		s.record = append(s.record, acknowledged{time.Now(), s.spell(round, w.named), s.spell(round, w.ordered), s.spell(round, w.counted), w.hadAll})
+		s.record = append(s.record, acknowledged{time.Now(), s.spell(round, w.named), s.spell(round, w.ordered), s.spell(round, w.counted), s.spell(round, w.first)})
 	}
 }
 
@@ -93,7 +96,7 @@ func (s *shopper) resend(ctx context.Context, since time.Time, succeeded func())
 				continue
 			}
 			switch err := s.resendOne(ctx, w); {
-			case err == nil, w.hadAll && strings.Contains(err.Error(), "IDCONFLICT"):
+			case err == nil:
 				list = slices.Delete(list, i, i+1)
 				succeeded()
 			case !redis.HasErrorPrefix(err, "UNAVAILABLE") && !redis.HasErrorPrefix(err, "UNKNOWN"):
@@ -113,7 +116,11 @@ func (s *shopper) resendOne(ctx context.Context, w acknowledged) error {
 			return err
 		}
 	}
-	return transact(ctx, s.client, strings.Split("RESEND;"+w.named, ";"))
+	err := transact(ctx, s.client, strings.Split("RESEND;"+w.named, ";"))
+	if err != nil && w.first != "" && strings.Contains(err.Error(), "IDCONFLICT") {
+		return transact(ctx, s.client, []string{w.first})
+	}
+	return err
 }
 
 // transact sends commands as one MULTI, and gives the first error.
