@@ -27,6 +27,7 @@ type adversary struct {
 func (a adversary) attack(t *testing.T, seed uint64) *bench {
 	dice := rand.New(rand.NewPCG(seed, 1))
 	b := newBench(t, 3+dice.IntN(6))
+	b.probes = seed%4 < 2
 	upTo := func(most time.Duration) time.Duration { return time.Duration(1+dice.IntN(int(most/grain))) * grain }
 	for _, p := range b.places {
 		if p.out = a.trip / 2; seed%3 == 0 {
@@ -92,6 +93,7 @@ func TestAnAdversaryEndsNothingEarlierThanTheBound(t *testing.T) {
 						t.Errorf("seed %d: a lifetime ends %v early; the log's time was %v ahead, and a stamp %v behind", seed, b.early, b.ahead, b.behind)
 					}
 					b.expectNoHoldEarly(fmt.Sprint("seed ", seed))
+					b.expectNoLockEarly(fmt.Sprint("seed ", seed))
 				}
 				t.Logf("at most %v early", worst)
 			})
@@ -134,6 +136,7 @@ func endsEarly(what string, early, allowed time.Duration) error {
 // The leader's clock stands at the start of a lifetime, and races at its end. All others are right, and answer.
 func afterTheLeadersClockWentWrong(t *testing.T) *bench {
 	b := newBench(t, 8).run(time.Second).lead(time.Second, 0).run(2 * time.Second)
+	b.probes = true
 	for _, rate := range []float64{0, 1, 1, 1, 1, 3} {
 		b.places[0].rate = rate
 		b.run(time.Second)
@@ -151,6 +154,29 @@ func TestALeadersClockThatHasJustGoneWrongEndsNoKeyEarly(t *testing.T) {
 		t.Errorf("a key ends %v early, which is beyond the bound", b.early)
 	}
 	known.Limit(t, "stale-answers-bear-out-a-slow-clock", "early", endsEarly("a key", b.early, 0))
+}
+
+func (b *bench) expectNoLockEarly(what string) {
+	b.t.Helper()
+	if b.lockLowest == 1000*day {
+		b.t.Errorf("%s: no lock was taken", what)
+	} else if b.lockEarly > 0 {
+		b.t.Errorf("%s: a lock has two holders for %v", what, b.lockEarly)
+	}
+}
+
+func TestALeadersClockThatHasJustGoneWrongGivesNoLockTwoHolders(t *testing.T) {
+	afterTheLeadersClockWentWrong(t).expectNoLockEarly("the leader's clock stood, and then raced")
+}
+
+func TestOnRightClocksAProofTakesOneRoundTripToHalfOfThePlaces(t *testing.T) {
+	b := newBench(t, 8).run(time.Second).lead(time.Second, 0).run(time.Second)
+	b.probes = true
+	b.run(time.Second).lockWait = 0
+	const trip = 2 * 3 * grain // to the third nearest of the other seven
+	if b.run(time.Second); b.lockWait != trip || time.Duration(b.moment.Time-b.moment.Proven) != 5*grain {
+		t.Errorf("a lock waits %v, and the proven time is %v behind", b.lockWait, time.Duration(b.moment.Time-b.moment.Proven))
+	}
 }
 
 // Three clocks of eight gain a tenth, and the other five are cut off. The leader sees just what it would had those died, and the rest run right.

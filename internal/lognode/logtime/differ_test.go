@@ -14,10 +14,11 @@ func TestClocksThatDifferEndNoHoldEarly(t *testing.T) {
 	for seed := range *stories {
 		seeds = append(seeds, seed)
 	}
-	var worst time.Duration
+	var worst, lock time.Duration
 	for _, seed := range seeds {
 		dice := rand.New(rand.NewPCG(seed, 7))
 		b := newBench(t, 3+dice.IntN(6))
+		b.probes = seed%2 == 0
 		for _, p := range b.places {
 			p.out = time.Duration(1+dice.IntN(30)) * grain
 			p.back = p.out
@@ -33,9 +34,9 @@ func TestClocksThatDifferEndNoHoldEarly(t *testing.T) {
 			b.run(time.Duration(1+dice.IntN(100)) * grain)
 		}
 		b.expectNoHoldEarly(fmt.Sprint("seed ", seed))
-		worst = max(worst, b.early)
+		worst, lock = max(worst, b.early), max(lock, b.lockEarly)
 	}
-	t.Logf("a key ends at most %v early", worst)
+	t.Logf("a key ends at most %v early, and a lock %v", worst, lock)
 }
 
 // A far clock is ahead by less than its way back, and is away as a lifetime begins. It returns by a fast link, and two others race.

@@ -38,6 +38,8 @@ type Moment struct {
 	// Sure means that Time is the present. Otherwise it is only as late as the sending of round Reached.
 	Sure    bool
 	Reached int64
+	// Proven is how much of Time most places' clocks have shown. It never falls.
+	Proven engine.Time
 
 	// HoldLag is how much of Time may not have passed, in all leaderships together. It never falls.
 	HoldLag time.Duration
@@ -47,11 +49,12 @@ type Moment struct {
 	HoldMargin time.Duration
 
 	stopwatch, holdsDueBy engine.Time
+	probeReached          int64 // like Reached
 }
 
 // Arrival is what is known of when a request came.
 type Arrival struct {
-	round int64 // was sent afterwards
+	round, probe int64 // were sent afterwards
 	// outran means that its sender's clock was well past the leader's. A leader that stood still
 	// together with its clock has no other sign of that, until the next answers come.
 	outran bool
@@ -62,7 +65,7 @@ func (c *Clocks) Arrive(from cluster.Process, made engine.Time, now Moment) Arri
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.others[from]
-	return Arrival{c.tick + 1, made > now.Time+allowance && s != nil && c.tick-s.setBack >= silenceTicks}
+	return Arrival{c.tick + 1, c.probed + 1, made > now.Time+allowance && s != nil && c.tick-s.setBack >= silenceTicks}
 }
 
 // Covers reports whether Time may be stamped on a command.
@@ -106,6 +109,7 @@ func (p *Pace) Now() Moment {
 	m.Passed, m.stopwatch = m.Passed+time.Duration(max(0, stopwatch-m.stopwatch)), max(m.stopwatch, stopwatch)
 	m.Time, m.Sure, m.Reached = max(m.Time, stopwatch+p.base), sure, c.reached
 	p.paceHolds()
+	p.paceProofs()
 	switch {
 	case sure:
 		m.Latest = m.Time
