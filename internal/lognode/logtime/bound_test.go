@@ -169,11 +169,11 @@ func TestALeadersClockThatHasJustGoneWrongGivesNoLockTwoHolders(t *testing.T) {
 	afterTheLeadersClockWentWrong(t).expectNoLockEarly("the leader's clock stood, and then raced")
 }
 
-func TestOnRightClocksAProofTakesOneRoundTripToHalfOfThePlaces(t *testing.T) {
+func TestOnRightClocksAProofTakesOneRoundTripToMostPlaces(t *testing.T) {
 	b := newBench(t, 8).run(time.Second).lead(time.Second, 0).run(time.Second)
 	b.probes = true
 	b.run(time.Second).lockWait = 0
-	const trip = 2 * 3 * grain // to the third nearest of the other seven
+	const trip = 2 * 5 * grain // to the fourth nearest of the other seven
 	if b.run(time.Second); b.lockWait != trip || time.Duration(b.moment.Time-b.moment.Proven) != 5*grain {
 		t.Errorf("a lock waits %v, and the proven time is %v behind", b.lockWait, time.Duration(b.moment.Time-b.moment.Proven))
 	}

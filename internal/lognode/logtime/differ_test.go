@@ -2,6 +2,7 @@ package logtime
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -9,30 +10,45 @@ import (
 
 // All clocks are set wrongly, and then a minority run wrong. Those choose which
 // of the others is the median, at the start of a lifetime and at its end.
-func TestClocksThatDifferEndNoHoldEarly(t *testing.T) {
-	seeds := []uint64{44, 86, 91} // these once failed
+func afterClocksDiffered(t *testing.T, seed uint64, mostWrong int) *bench {
+	dice := rand.New(rand.NewPCG(seed, 7))
+	b := newBench(t, 3+dice.IntN(6))
+	b.probes = seed%4 != 3
+	for _, p := range b.places {
+		p.out = time.Duration(1+dice.IntN(30)) * grain
+		p.back = p.out
+		p.leap(time.Duration(dice.IntN(1000)-500) * time.Millisecond)
+	}
+	b.run(3*time.Second).lead(5*time.Second, 0).run(2 * time.Second)
+	wrong := dice.Perm(len(b.places))[:min((len(b.places)-1)/2, mostWrong)]
+	for range 16 {
+		rate := []float64{0, 0.5, 1, 3, 10}[dice.IntN(5)]
+		for _, i := range wrong {
+			b.places[i].rate = rate
+		}
+		b.run(time.Duration(1+dice.IntN(100)) * grain)
+	}
+	return b
+}
+
+// seedsWith adds those that once failed to the usual ones.
+func seedsWith(seeds ...uint64) []uint64 {
 	for seed := range *stories {
 		seeds = append(seeds, seed)
 	}
+	return seeds
+}
+
+func TestOneWrongClockAmongClocksThatDifferGivesNoLockTwoHolders(t *testing.T) {
+	for _, seed := range seedsWith(44, 64, 117, 134, 137) {
+		afterClocksDiffered(t, seed, 1).expectNoLockEarly(fmt.Sprint("seed ", seed))
+	}
+}
+
+func TestClocksThatDifferEndNoHoldEarly(t *testing.T) {
 	var worst, lock time.Duration
-	for _, seed := range seeds {
-		dice := rand.New(rand.NewPCG(seed, 7))
-		b := newBench(t, 3+dice.IntN(6))
-		b.probes = seed%2 == 0
-		for _, p := range b.places {
-			p.out = time.Duration(1+dice.IntN(30)) * grain
-			p.back = p.out
-			p.leap(time.Duration(dice.IntN(1000)-500) * time.Millisecond)
-		}
-		b.run(3*time.Second).lead(5*time.Second, 0).run(2 * time.Second)
-		wrong := dice.Perm(len(b.places))[:(len(b.places)-1)/2]
-		for range 16 {
-			rate := []float64{0, 0.5, 1, 3, 10}[dice.IntN(5)]
-			for _, i := range wrong {
-				b.places[i].rate = rate
-			}
-			b.run(time.Duration(1+dice.IntN(100)) * grain)
-		}
+	for _, seed := range seedsWith(44, 86, 91) {
+		b := afterClocksDiffered(t, seed, math.MaxInt)
 		b.expectNoHoldEarly(fmt.Sprint("seed ", seed))
 		worst, lock = max(worst, b.early), max(lock, b.lockEarly)
 	}

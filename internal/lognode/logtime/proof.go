@@ -1,6 +1,7 @@
 package logtime
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,13 +14,20 @@ import (
 // The leader's own clock can cause either in the moment after it goes wrong, so neither may rest on that clock.
 // Most places must show that the log's time has reached a command's arrival (Moment.Proves), and that a deadline has passed (Moment.Proven).
 //
-// The rounds of the ticks give both proofs, but up to a tick late. So a leader for which something waits also sends probes:
-// questions whose answers are only compared with the stopwatch, and correct no clock. A probe that is lost costs only that tick.
+// Right clocks may differ by up to a round trip, so a wrong one could choose a slow one for the first proof and a fast one for the second.
+// The first therefore takes one place more than the median. The two then share two places, of which one is right.
+//
+// The rounds of the ticks come too seldom for that. So a leader for which something waits also sends probes:
+// questions whose answers are only compared with the stopwatch, and correct no clock.
 //
 // journal/bug-one-wrong-clock-gives-a-lock-two-holders.md has the cost, and the designs that lost.
 
-// probesKept is more than are under way on a sound link.
-const probesKept = 128
+const (
+	// probesKept is more than are under way on a sound link.
+	probesKept = 128
+	// An arrival needs no probe once the log's time has reached a round that was sent so many ticks later. Right clocks differ by less.
+	provenAfter = 4
+)
 
 // probe is one such question to all.
 type probe struct {
@@ -52,12 +60,10 @@ func (c *Clocks) observeProbe(s *source, number int64, m *wire.TellTime) {
 	}
 	steady := m.Wall - engine.Time(m.Set)
 	s.probed, p.answers[s] = max(s.probed, steady), steady+s.offset
-	p.latest = c.median(p.own, above, func(s *source) engine.Time {
-		if answer, answered := p.answers[s]; answered {
-			return answer
-		}
-		return above
-	})
+	votes := c.votes(p.own, func(s *source) engine.Time { return cmp.Or(p.answers[s], above) })
+	if len(votes) > 1 {
+		p.latest = votes[(len(votes)+1)/2]
+	}
 	c.proven = max(c.proven, c.median(c.readOwn(), below, func(s *source) engine.Time { return max(s.steady, s.probed) + s.offset }))
 }
 
@@ -73,4 +79,6 @@ func (p *Pace) paceProofs() {
 }
 
 // Proves is Covers without trust in the leader's own clock.
-func (m Moment) Proves(a Arrival) bool { return a.round <= m.Reached || a.probe <= m.probeReached }
+func (m Moment) Proves(a Arrival) bool {
+	return a.probe <= m.probeReached || a.round+provenAfter <= m.Reached
+}
