@@ -37,9 +37,6 @@ func (m *machine) judgeLimits(place, debit, credit int64) money.Verdict {
 // spend counts a debit of the next posting's payer.
 func (m *machine) spend(amount int64) {
 	payer := &m.ledger.posting.From
-	if amount > 0 {
-		m.yieldToLostPayments(payer)
-	}
 	if payer.Held == 0 { // no hold from before the sums is left, so the account's postings need not carry the number any longer
 		payer.Limits.Since = 0
 	}
