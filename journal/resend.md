@@ -46,6 +46,17 @@ The price is that a true SETTLED waits too, since the record of a hold does not 
 
 A CAPTURE without an amount still runs during the pause. Postponing it would lose new captures, since their holds would expire at the moment when they could run. So without RESEND it can still pay another amount than the first time, and the fault model says so.
 
+## Postponing debits of held accounts lost
+
+[A check of the changed tests](strictness-checked.md#what-is-weaker-by-design) proposed a cure without a list, for a lost payment that is sent without RESEND and waits for a hold to expire. During the pause, every plain debit or freeze of an account with money held is postponed.
+We built it, in the commit "engine: try postponing debits of accounts with held money during the pause", and took it back.
+
+- **It only moves the race.** The lost rent and the new gift both get UNAVAILABLE, and both clients retry. If the gift comes first after `resume-expiry`, the rent gets NOFUNDS as before. The old test passes only because it never retries the gift.
+- **It loses writes that come back without it.** A lost MULTI or script that debits a payer and captures its overdue hold must then wait for `resume-expiry`, at which that hold expires. `TestAPartThatHadSucceededIsNotRefusedWhenSentAgain` and `TestAScriptWithAFallbackLosesNothingWhenSentAgain` failed so.
+- **It stops every account with an open hold** from paying, and from being frozen for fraud, until an operator ends the pause.
+
+Only the client knows which of the two payments is the lost one. So the limit stays. A user with the role `payments` can now be given [the right `resend`](../docs/rights.md), which was the main reason to go without it.
+
 ## What release 1.3.0 leaves behind
 
 - **Fields 13 and 14 of `Times`** are decoded and never set. A leader of 1.3.0 that follows one of this release sees an empty waitlist, and writes each slot before it counts it, so it reads no stale record. Neither release makes a refusal final during the pause.

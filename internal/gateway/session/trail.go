@@ -61,27 +61,13 @@ func (s *session) recordLogin(name string, reply engine.Reply) engine.Reply {
 	return reply
 }
 
-// RecordNOPERM records the cluster's reply to a request if that is a NOPERM, or has one for a command of its transaction. It never waits.
+// RecordNOPERM records the cluster's reply to a request if that is a NOPERM. Of a transaction it names the command that got it. It never waits.
 func (r *Request) RecordNOPERM(reply *engine.Reply, record *recorder.Recorder, client net.Conn) {
-	if r.Login == nil || r.Page != nil {
+	if r.Login == nil || r.Page != nil || !engine.IsNOPERM(reply) {
 		return
 	}
-	refused := func(c engine.Command, text []byte) {
-		record.Refused(trail.Entry{User: r.Login.User.Name, Address: client.RemoteAddr().String(), Action: cmp.Or(verbs[c.Code()], "account"), Arguments: namesIn(c), Outcome: string(text)})
-	}
-	if isNOPERM(reply) {
-		refused(r.Command, reply.Text)
-	} else if r.Command.Code() == command.OpExec {
-		for i, parts := 0, r.Command.Unpack().Values; parts.Left > 0 && i < len(reply.Items); i++ {
-			if part := (engine.Command{Body: parts.Bytes()}); isNOPERM(&reply.Items[i]) {
-				refused(part, reply.Items[i].Text)
-			}
-		}
-	}
-}
-
-func isNOPERM(reply *engine.Reply) bool {
-	return reply.Kind == engine.KindError && bytes.HasPrefix(reply.Text, []byte(noperm))
+	c := engine.Culprit(r.Command, reply)
+	record.Refused(trail.Entry{User: r.Login.User.Name, Address: client.RemoteAddr().String(), Action: cmp.Or(verbs[c.Code()], "account"), Arguments: namesIn(c), Outcome: string(reply.Text)})
 }
 
 // verbs names the commands that the cluster can refuse for lack of a right. Their arguments are no longer at hand by then.
