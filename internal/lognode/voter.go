@@ -63,6 +63,7 @@ type progress struct {
 	fullLogs quorum.HostSet // voters that have no room for more writes
 	room     voting.Room    // on the links to the voters
 	yields   bool           // its clock stands still, and another site would lead
+	sites    quorum.HostSet // that vote
 	voters   int            // see voting.Node.FewestVoters
 }
 
@@ -114,7 +115,7 @@ func (v *voter) survive() {
 }
 
 func (v *voter) publish(now voting.Time) {
-	next := progress{invites: v.node.Candidacy(), released: v.node.Released(), fullLogs: v.node.FullLogs(), voters: v.node.FewestVoters()}
+	next := progress{invites: v.node.Candidacy(), released: v.node.Released(), fullLogs: v.node.FullLogs(), sites: v.node.VotingSites(), voters: v.node.FewestVoters()}
 	if next.term, next.leading = v.node.Leading(); next.leading {
 		next.invites, next.room = next.term, v.node.Room()
 		next.yields = v.stillness.yields()

@@ -9,6 +9,7 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/net/transport"
 	"holdout/internal/sched"
+	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
 	"holdout/internal/wire"
 )
@@ -48,6 +49,9 @@ func (s *Server) Status() storeapi.Status {
 		verified, left := s.repairer.Verified()
 		status.VerifiedShare, status.VerifySecondsLeft = verified, left.Seconds()
 		status.IDs, status.Unconverted = storeapi.IDStats(d.IDStats()), d.Unconverted().Len()
+		if logged := checkpoint.Of(d).Logged(); report.Serving && logged.Time != 0 && logged.Writes < report.Writes {
+			status.RedoLagSeconds = time.Duration(max(report.Time-logged.Time, 0)).Seconds()
+		}
 		status.PostingBytes, status.StatementBytes = d.ArchiveBytes(db.PostingBlocks), d.ArchiveBytes(db.StatementIndex)
 	}
 	_, status.Sources = s.progress.Arriving()
@@ -102,6 +106,11 @@ func (s *Server) report() *wire.Report {
 		report.Serving, report.Serves = !s.stalled() && !s.leaving.Load() && !d.OutOfSpace(), parts.Readable(applied.Index).Intersect(parts.Assigned)
 		report.Full, report.Asked = s.full(), s.isBeingRead()
 		report.CompactionDebt = d.CompactionDebt()
+		// On a disk that is short of space only deletions run. They must, although the redo log may have been given up for its room.
+		if s.layout.Current().Format >= format.Sixth && !report.ShortOfSpace() {
+			logged := checkpoint.Of(d).Logged()
+			report.Logged = wire.Logged{Time: max(logged.Time, 1), Writes: logged.Writes}
+		}
 		report.Cold = report.Serves.Without(d.WarmPartitions()).Len() > 0
 	}
 	return report

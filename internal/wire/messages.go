@@ -368,6 +368,17 @@ type Report struct {
 
 	PostingRetentionSetting time.Duration // posting_retention in the store's cluster file. Since format.Fifth
 	Starvation              uint8         // see process.Config. Since format.Fifth
+
+	Logged Logged // zero if writes must not wait for it. Since format.Sixth
+}
+
+// CrashLossBound is the longest time whose writes a forced recovery loses, if the last voter's stores crash and its log is lost.
+const CrashLossBound = 3 * time.Second
+
+// Logged is how far a forced recovery could bring a store that has crashed.
+type Logged struct {
+	Time   engine.Time
+	Writes uint64
 }
 
 func (m *Report) fields(f *codec.Fields) {
@@ -378,6 +389,8 @@ func (m *Report) fields(f *codec.Fields) {
 	codec.ValueField(f, 5, &m.Remnants, func(b []byte, s cluster.PartitionSet) []byte { return s.Append(b) }, cluster.ReadPartitionSet)
 	codec.IntField(f, 6, &m.PostingRetentionSetting)
 	codec.UintField(f, 7, &m.Starvation)
+	codec.IntField(f, 8, &m.Logged.Time)
+	codec.UintField(f, 9, &m.Logged.Writes)
 }
 
 // Headroom is the room that the store needs for what is on its way to its disk, and to compact.

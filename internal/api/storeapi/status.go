@@ -36,8 +36,9 @@ type Status struct {
 	CatchUp
 	GivingWay bool `json:"giving_way,omitempty"` // writes are late, so it supplies other stores only slowly
 
-	SyncSeconds float64 `json:"sync_seconds,omitempty"`    // the least of its last few syncs
-	Starvation  uint8   `json:"starved_percent,omitempty"` // of the last second, for which it was kept from running
+	SyncSeconds    float64 `json:"sync_seconds,omitempty"`     // the least of its last few syncs
+	RedoLagSeconds float64 `json:"redo_lag_seconds,omitempty"` // of writes that it has applied, and that a crash with its log would lose
+	Starvation     uint8   `json:"starved_percent,omitempty"`  // of the last second, for which it was kept from running
 
 	// Since the process started.
 	Effects     uint64 `json:"effects"`

@@ -58,7 +58,7 @@ func (l *bulkLoad) run(length time.Duration, speed float64) (worstLag time.Durat
 		l.report("ash/store-0", wire.Report{}, last)
 		l.report("chi/store-0", wire.Report{}, last)
 		l.report("dal/store-0", l.start, l.at)
-		l.Refresh(0, logpos.Index(last))
+		l.Refresh(0, logpos.Index(last), 0)
 		worstLag, pace = max(worstLag, time.Duration(last-l.at)*loadStep), pace+part/float64(length/loadStep)
 	}
 	return worstLag, pace

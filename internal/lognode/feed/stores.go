@@ -37,7 +37,7 @@ type Stores struct {
 func NewStores(layout *cluster.Live, home string, clk clock.Clock) *Stores {
 	c := layout.Current()
 	s := &Stores{clock: clk, layout: layout, table: copies.NewTable(c, home), followed: c, watchers: map[cluster.Process]*reportWatcher{}, indebted: map[cluster.Process]bool{}}
-	s.Refresh(0, 0)
+	s.Refresh(0, 0, 0)
 	return s
 }
 
@@ -159,7 +159,7 @@ func (s *Stores) WakeFeeds() {
 }
 
 // Refresh publishes new routes, and describes the own site's copy. If that was whole until now, newHole says why it is not.
-func (s *Stores) Refresh(base, released logpos.Index) (own protocol.Copy, newHole string) {
+func (s *Stores) Refresh(base, released logpos.Index, voters quorum.HostSet) (own protocol.Copy, newHole string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.layout.Current(); c != s.followed {
@@ -169,8 +169,9 @@ func (s *Stores) Refresh(base, released logpos.Index) (own protocol.Copy, newHol
 	now := s.now()
 	s.table.Tick(now)
 	s.table.SetReleased(now, released)
-	s.routes.Store(s.table.Routes(now, s.routes.Load()))
-	if s.routes.Load().Uncovered.Len() == 0 {
+	routes := s.table.Routes(now, s.routes.Load())
+	routes.Logged = s.table.Logged(now, func(site string) bool { return voters.Has(s.followed.HostOf(site)) })
+	if s.routes.Store(routes); routes.Uncovered.Len() == 0 {
 		s.covered.Store(true)
 	}
 	own = s.table.Own(now, base)

@@ -32,7 +32,7 @@ func TestALogWhoseClockRacesCountsDowntimeOnlyForDeadStores(t *testing.T) {
 						s.Observe(name, wire.Report{Serving: true, Serves: c.PartitionsOf(name)})
 					}
 				}
-				s.Refresh(0, 0)
+				s.Refresh(0, 0, 0)
 			}
 			for name, downtime := range s.Downtime() {
 				if name != dead && downtime > 200*time.Millisecond || downtime > 2*length+time.Second {

@@ -45,6 +45,7 @@ type rig struct {
 	storeLimit      int // the bytes of values above which a store says TooLarge
 
 	holdLag, holdMargin time.Duration
+	logged              wire.Logged
 
 	unleased, refusing, frozen bool
 	congested, gathering       bool
@@ -144,8 +145,10 @@ func (r *rig) conditions() Conditions {
 			r.table.Observe(r.now, p, wire.Report{Applied: logpos.Position{Index: r.applied}, Serving: true, Serves: r.cluster.PartitionsOf(p)})
 		}
 	}
+	routes := r.table.Routes(r.now, nil)
+	routes.Logged = r.logged
 	return Conditions{
-		Now: r.now, LogTime: epoch + engine.Time(r.now) + r.wallOffset, Format: r.active, Routes: r.table.Routes(r.now, nil),
+		Now: r.now, LogTime: epoch + engine.Time(r.now) + r.wallOffset, Format: r.active, Routes: routes,
 		Released: r.released, Admitted: !r.unleased, Frozen: r.frozen, LargestEntry: r.largestEntry, Congested: r.congested, Writable: !r.unleased && !r.frozen,
 		HoldLag: r.holdLag, HoldMargin: r.holdMargin, Gathering: r.gathering,
 	}

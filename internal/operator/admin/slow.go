@@ -5,9 +5,10 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/voting"
+	"holdout/internal/wire"
 )
 
-// slowStoreSync is well above what a busy disk takes, and below the 250 ms from which a store's redo log falls behind.
+// slowStoreSync is well above what a busy disk takes.
 const slowStoreSync = 100 * time.Millisecond
 
 // slowParts names the disks and the processors that are slow. The cluster works around each, so none costs redundancy by itself.
@@ -28,6 +29,9 @@ func (a answers) slowParts(c *cluster.Cluster, leader voting.Survey) (list conce
 			if starvation = store.Starvation; store.SyncSeconds > slowStoreSync.Seconds() {
 				sync = time.Duration(store.SyncSeconds * float64(time.Second))
 			}
+		}
+		if store := a.stores[p]; store != nil && store.RedoLagSeconds > wire.CrashLossBound.Seconds() {
+			list.notice(runbook, "The redo log of %s is %.0f s behind. Writes wait for it unless another voter's stores keep up.", p, store.RedoLagSeconds)
 		}
 		if sync != 0 {
 			list.notice(runbook, "The disk of %s takes %d ms to sync. Mend it, or take other work off it.", p, sync.Milliseconds())

@@ -67,6 +67,9 @@ func (k *Keeper) Run(ctx context.Context) {
 			if spoilt := s.distrusted.Swap(false); spoilt || fed && !s.isKept() {
 				s.dropAll()
 			}
+			if s.isKept() { // writes may be waiting for a checkpoint past the gap: see Logged
+				d.NeedFlushOf(s.openGap())
+			}
 			if s.isKept() && s.checkpointIsDue(now-madeAt, shortOfSpace) {
 				madeAt = now
 				s.makeCheckpoint()

@@ -25,7 +25,7 @@ import (
 
 // Each store flushes at its own pace, so a crash leaves a site's stores at different positions, and only the log can
 // bring them to the same one. In case the log's disk is lost too, a store keeps checkpoints and a redo log. A site's
-// only store does so as well, because its last flush may be 30 s old, and its redo log only 2 to 3 s.
+// only store does so as well, because its last flush may be 30 s old, and its redo log only a second or two.
 //
 // Invariant: a checkpoint is dropped only after the site's stores have reported that they can all recover to one
 // index, and a later checkpoint gives the same partitions at that index. So such an index always exists, and no
@@ -65,13 +65,14 @@ type Set struct {
 
 	// opened is where the database was opened, for as long as the redo files may go on past that. See CutTail.
 	opened *db.AppliedState
-	// gapThrough is the index at which the database was opened, if no checkpoint led there. Release 1.2.0 leaves such gaps.
+	// gapThrough ends the last gap in the redo log. What follows is of no use until there is a checkpoint from there on.
 	gapThrough logpos.Index
 
 	writer        redoWriter
 	rotate        atomic.Bool // the open redo file should end
 	outOfSpace    atomic.Bool // the room is needed
 	indispensable atomic.Bool // see SetIndispensable
+	dirSynced     atomic.Bool // the directory's own name is durable
 	distrusted    atomic.Bool // a partition has been found wrong, and so the checkpoints may be
 }
 
@@ -90,10 +91,15 @@ func (s *Set) Path(names ...string) string {
 }
 
 func (s *Set) makeDir() error {
-	if err := s.files.MkdirAll(s.dir, 0o755); err != nil {
-		return err
+	if _, err := s.files.Stat(s.dir); err == nil && s.dirSynced.Load() {
+		return nil
 	}
-	return datadir.SyncDirOn(s.files, s.files.PathDir(s.dir))
+	err := s.files.MkdirAll(s.dir, 0o755)
+	if err == nil {
+		err = datadir.SyncDirOn(s.files, s.files.PathDir(s.dir))
+	}
+	s.dirSynced.Store(err == nil)
+	return err
 }
 
 func (s *Set) isKept() bool {
@@ -127,7 +133,7 @@ func loadSet(d *db.DB) *Set {
 	if len(s.checkpoints) == 0 && s.isKept() {
 		s.makeCheckpoint()
 	} else if !s.LeadsTo(storeapi.Share{At: flushed.Index}) {
-		s.gapThrough = flushed.Index
+		s.noteGapThrough(flushed.Index) // release 1.2.0 leaves such gaps
 	}
 	return s
 }
@@ -325,6 +331,33 @@ func (s *Set) Ranges() (all []storeapi.RecoverableRange) {
 	return all
 }
 
+// Logged is how far a forced recovery could bring the store, if it crashed now.
+func (s *Set) Logged() db.AppliedState {
+	logged := s.db.Flushed()
+	if all := s.List(); len(all) > 0 {
+		if chain := s.chain(all[len(all)-1]); len(chain) > 0 && chain[len(chain)-1].last.Index > logged.Index {
+			return chain[len(chain)-1].last
+		}
+	}
+	return logged
+}
+
+func (s *Set) noteGapThrough(index logpos.Index) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gapThrough = max(s.gapThrough, index)
+}
+
+// openGap is the index from which a checkpoint is needed, because the redo log does not lead on from any. It is zero if none is.
+func (s *Set) openGap() logpos.Index {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n := len(s.checkpoints); n > 0 && s.checkpoints[n-1].At.Index >= s.gapThrough {
+		return 0
+	}
+	return s.gapThrough
+}
+
 // DurableRanges is those that a crash would leave, by their indexes alone.
 func (s *Set) DurableRanges() []storeapi.RecoverableRange {
 	flushed, reaches := s.db.FlushedIndex(), s.Ranges()
@@ -352,8 +385,8 @@ func (set *Set) checkpointIsDue(since time.Duration, shortOfSpace bool) bool {
 		newest = all[len(all)-1]
 	}
 	flushed := d.FlushedIndex()
-	switch {
-	case newest.At.Index < set.gapThrough: // the redo log is of no use until there is a checkpoint past its gap
+	switch gap := set.openGap(); {
+	case gap != 0 && flushed >= gap:
 		return since >= d.Tuning.FlushEvery/5
 	case since < d.Tuning.FlushEvery || len(all) == 0:
 		return since >= d.Tuning.FlushEvery
@@ -393,6 +426,7 @@ func (s *Set) drop(goes func(Checkpoint) bool) {
 func (s *Set) dropAll() {
 	s.drop(func(Checkpoint) bool { return true })
 	s.bound(db.Latest)
+	s.noteGapThrough(s.db.KeepableFrom().Index)
 }
 
 func (s *Set) forget(c Checkpoint) {

@@ -30,9 +30,9 @@ import (
 
 type noRedoLog struct{}
 
-func (noRedoLog) Append(*mvcc.Segment) error { return nil }
-func (noRedoLog) IsOutOfSpace() bool         { return false }
-func (noRedoLog) CloseFile()                 {}
+func (noRedoLog) Append([]*mvcc.Segment) error { return nil }
+func (noRedoLog) IsOutOfSpace() bool           { return false }
+func (noRedoLog) CloseFile()                   {}
 
 // openInUse opens a database as the one that follows the log, which alone is converted.
 func openInUse(t *testing.T, files vfs.FS) *DB {

@@ -18,7 +18,7 @@ func TestABrokenInvariantPanicsBeforeAnythingIsWritten(t *testing.T) {
 		"a term that falls":         func(d *DB) { add(d, 1, 2) },
 		"a partition in two states": func(d *DB) { d.Amend(func(s *PartitionState) { s.BeginArrival(Only(7), 1) }) },
 		"a segment that is skipped": func(d *DB) {
-			d.buffer.Retire(d.buffer.Seal(0, true).Last().Index)
+			d.buffer.Retire(0, d.buffer.Seal(0, 0, true).Last().Index, true)
 			d.buffer.Drop()
 			add(d, 2, 2)
 			_ = d.Whitebox().WriteOldest()

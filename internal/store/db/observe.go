@@ -44,6 +44,9 @@ func (d *DB) WhileOpen(do func()) {
 // AwaitFlushOf says up to which index the log would be trimmed, if that had been flushed.
 func (d *DB) AwaitFlushOf(index logpos.Index) { d.awaitedFlush.Store(uint64(index)) }
 
+// NeedFlushOf hurries the flushes until an index has been flushed. Unlike AwaitFlushOf, it yields to a disk that is short of space.
+func (d *DB) NeedFlushOf(index logpos.Index) { d.neededFlush.Store(uint64(index)) }
+
 // NoteFreedSpace says that a compaction which has failed for lack of space may now succeed.
 func (d *DB) NoteFreedSpace() { d.deleted.Store(true) }
 

@@ -10,8 +10,8 @@ import (
 
 // A RedoLog is given each segment before the write-back lists are. Only one goroutine calls it at a time.
 type RedoLog interface {
-	// Append makes the segment durable if it can. An error stops the store.
-	Append(*mvcc.Segment) error
+	// Append makes some consecutive segments durable if it can. An error stops the store.
+	Append([]*mvcc.Segment) error
 	// IsOutOfSpace reports whether the redo log's room is needed for other things.
 	IsOutOfSpace() bool
 	// CloseFile closes the open file, so that it can be deleted.
@@ -23,41 +23,51 @@ func (d *DB) AttachedRedoLog() RedoLog { return d.redo }
 
 // logSegments gives the redo log each segment when its time has come, and then lets the writer have it.
 //
+// All segments that are due share one sync, so slow syncs do not add up. An entry may wait for the sync under way and
+// then for its own, and it is due that much sooner. The redo log thus trails by half of KeepVersions, or else by two syncs.
 // It never waits for the writer, since a write-back can take seconds on a slow disk, and a forced recovery would lose those too.
 func (d *DB) logSegments(ctx context.Context) {
 	ticker := sched.NewTicker(writerTick)
 	defer ticker.Stop()
+	var lastSync time.Duration
 	for ctx.Err() == nil && d.Quarantined() == nil {
 		if d.redo != nil && (d.diskFull.Load() || d.redo.IsOutOfSpace()) {
 			d.redo.CloseFile() // so that its room can be had
 		}
 		if !d.diskFull.Load() {
-			logged, err := d.logNext(d.Clock.Monotonic(), false)
+			now := d.Clock.Monotonic()
+			logged, err := d.logDue(now, d.Tuning.KeepVersions/2-2*lastSync, false)
 			if d.Check(err) != nil {
 				return
 			} else if logged {
+				lastSync = d.Clock.Monotonic() - now
 				continue
 			}
 		}
 		select {
 		case <-ticker.C:
 		case <-d.bufferFull:
+			Signal(d.segmentLogged) // those that were logged early are now in the way
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (d *DB) logNext(now time.Duration, everything bool) (logged bool, err error) {
-	seg := d.buffer.Seal(now, everything)
-	if seg == nil {
+// logDue takes the arguments of mvcc.Buffer.Seal.
+func (d *DB) logDue(now, trail time.Duration, everything bool) (logged bool, err error) {
+	var due []*mvcc.Segment
+	for seg := d.buffer.Seal(now, trail, everything); seg != nil; seg = d.buffer.Seal(now, trail, everything) {
+		due = append(due, seg)
+	}
+	if len(due) == 0 {
 		return false, nil
 	}
 	if d.redo != nil {
-		if err := d.redo.Append(seg); err != nil {
+		if err := d.redo.Append(due); err != nil {
 			return false, err
 		}
 	}
-	d.logged.Store(uint64(seg.Last().Index))
+	d.logged.Store(uint64(due[len(due)-1].Last().Index))
 	Signal(d.segmentLogged)
 	return true, nil
 }

@@ -132,7 +132,7 @@ func (buf *Buffer) nextSegment(now time.Duration) *Segment {
 	buf.mu.RLock()
 	open := buf.open // only the caller changes its contents
 	buf.mu.RUnlock()
-	if open == nil || now-open.born >= buf.Keep/segmentsPerBuffer || open.UsedBytes() >= buf.MaxBytes/segmentsPerBuffer {
+	if open == nil || buf.hasHadItsShare(now, open) {
 		select {
 		case spare := <-buf.spares:
 			return spare.successor(now, buf.lastSize)
@@ -143,9 +143,16 @@ func (buf *Buffer) nextSegment(now time.Duration) *Segment {
 	return nil
 }
 
+func (buf *Buffer) hasHadItsShare(now time.Duration, open *Segment) bool {
+	return now-open.born >= buf.Keep/segmentsPerBuffer || open.UsedBytes() >= buf.MaxBytes/segmentsPerBuffer
+}
+
 // Seal picks the next segment for the redo log, if it is old or in the way, or if everything must go.
 // The layers below can from now on not be stopped within it.
-func (buf *Buffer) Seal(now time.Duration, everything bool) *Segment {
+//
+// A segment is also due once the log has gone on by trail since its first entry. So the redo log follows closely while entries
+// come, and when they stop, the last ones wait for their whole age, in case KeepAt is called.
+func (buf *Buffer) Seal(now, trail time.Duration, everything bool) *Segment {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	sealed, rest := buf.segments[:buf.sealed], buf.segments[buf.sealed:]
@@ -153,7 +160,8 @@ func (buf *Buffer) Seal(now time.Duration, everything bool) *Segment {
 		return nil
 	}
 	seg := rest[0]
-	if !everything && (now-seg.born < buf.Keep || buf.agingPaused.Load()) && bytesOf(rest) < buf.usualBytes() {
+	passed := (seg != buf.open || buf.hasHadItsShare(now, seg)) && time.Duration(buf.applied.Time-seg.states[0].Time) >= trail
+	if !everything && (!passed && now-seg.born < buf.Keep || buf.agingPaused.Load()) && bytesOf(rest) < buf.usualBytes() {
 		return nil
 	}
 	kept := logpos.Index(buf.kept.Load())
@@ -172,11 +180,15 @@ func (buf *Buffer) Seal(now time.Duration, everything bool) *Segment {
 	return seg
 }
 
-// Retire picks the oldest segment for writing, if it ends by an index, which must have been sealed. Indexes within it cannot be read from now on.
-func (buf *Buffer) Retire(through logpos.Index) *Segment {
+// Retire picks the oldest segment for writing, if it is old or in the way, or if everything must go. It must also end by an
+// index, which must have been sealed. Indexes within it cannot be read from now on.
+func (buf *Buffer) Retire(now time.Duration, through logpos.Index, everything bool) *Segment {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	if buf.sealed == 0 || buf.segments[0].Last().Index > through {
+		return nil
+	}
+	if !everything && now-buf.segments[0].born < buf.Keep && bytesOf(buf.segments) < buf.usualBytes() {
 		return nil
 	}
 	buf.floor = buf.segments[0].Last()

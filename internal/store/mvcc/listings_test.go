@@ -111,7 +111,7 @@ func TestListingsReachTheRedoLogAndTheArchiveFromASegmentThatWasCut(t *testing.T
 	const within = 14
 	m := newListingModel(t)
 	m.buffer.KeepAt(within)
-	for m.buffer.Seal(0, true) != nil {
+	for m.buffer.Seal(0, 0, true) != nil {
 	}
 	if got := m.buffer.SealedThrough().Index; got != within {
 		t.Fatalf("it is sealed through %d", got)

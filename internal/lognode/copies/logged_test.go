@@ -1,0 +1,37 @@
+package copies
+
+import (
+	"slices"
+	"testing"
+
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+func TestEachPartitionIsLoggedAsFarAsTheBestVoterHasIt(t *testing.T) {
+	logged := func(n uint64) wire.Report {
+		r := at(1000)
+		r.Logged = wire.Logged{Time: engine.Time(n), Writes: n}
+		return r
+	}
+	heard := reports{"chi/store-0": logged(900), "chi/store-1": logged(100), "ash/store-0": logged(200), "ash/store-1": logged(500), "dal/store-0": logged(950)}
+	for _, test := range []struct {
+		name          string
+		voters        []string
+		silent, heard reports
+		want          uint64
+	}{
+		{"the last voter's slowest store", []string{"chi"}, nil, heard, 100},
+		{"the better of two voters for each partition", []string{"chi", "ash"}, nil, heard, 500},
+		{"a voter that keeps up", []string{"chi", "ash", "dal"}, nil, heard, 950},
+		{"not a store that is silent", []string{"chi", "dal"}, reports{"dal/store-0": logged(950)}, reports{"chi/store-0": logged(900), "chi/store-1": logged(100)}, 100},
+		{"not one that writes must not wait for", []string{"chi"}, nil, reports{"chi/store-0": logged(900), "chi/store-1": logged(0)}, 900},
+		{"nothing, if that is all of them", []string{"dal"}, nil, reports{"dal/store-0": logged(0)}, 0},
+	} {
+		table := newTable()
+		got := table.Logged(hear(table, test.silent, test.heard), func(site string) bool { return slices.Contains(test.voters, site) })
+		if got != logged(test.want).Logged {
+			t.Errorf("%s: got %+v, want %d", test.name, got, test.want)
+		}
+	}
+}

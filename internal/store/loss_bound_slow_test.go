@@ -1,0 +1,102 @@
+package store
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"holdout/internal/lab/simdisk"
+	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/logpos"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/storeconf"
+)
+
+// startWithRedoFault starts a site with the times of production. Each sync of a store's redo log first calls fault.
+func (l *ledger) startWithRedoFault(site string, fault func(store int) error) (stores []*running) {
+	l.tuning.KeepVersions, l.tuning.FlushEvery = storeconf.DefaultTuning.KeepVersions, storeconf.DefaultTuning.FlushEvery
+	l.BeginTerm(3, 77)
+	l.work(1)
+	for i, p := range l.cluster.Stores(site) {
+		stores = append(stores, l.startOn(p, l.TempDir(), errorfs.Wrap(simdisk.New(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if storetest.IsSync(op) && strings.Contains(op.Path, checkpoint.RedoPrefix) {
+				return fault(i)
+			}
+			return nil
+		}))))
+		stores[i].await(l.Last())
+	}
+	return stores
+}
+
+// workFor makes an entry for each millisecond, so that the log's time passes as the clock's does.
+func (l *ledger) workFor(d time.Duration) logpos.Index {
+	for range d / (100 * time.Millisecond) {
+		for l.work(1); l.Last()%100 != 0; {
+			l.Add()
+		}
+		time.Sleep(90 * time.Millisecond)
+	}
+	return l.Last()
+}
+
+func TestSlowSyncsOfTheRedoLogDoNotAddUp(t *testing.T) {
+	for name, syncs := range map[string][2]time.Duration{
+		"both stores alike":    {500 * time.Millisecond, 500 * time.Millisecond},
+		"by different amounts": {300 * time.Millisecond, time.Second},
+	} {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
+			l := newLedger(t, 500, time.Hour)
+			var crashed atomic.Bool
+			stores := l.startWithRedoFault("two", func(store int) error {
+				if !crashed.Load() {
+					time.Sleep(syncs[store])
+				}
+				return nil
+			})
+			last := l.workFor(12 * time.Second)
+			reported := min(stores[0].report().Logged.Writes, stores[1].report().Logged.Writes)
+			crashed.Store(true)
+			l.loseLog(stores, func() int { return 0 })
+			end := l.recoverFrom(stores)
+			if lost := time.Duration(last-end) * time.Millisecond; lost > 3*time.Second {
+				t.Errorf("the site goes back by %v", lost)
+			}
+			if kept := l.momentAt(end).Writes; kept < reported || reported == 0 {
+				t.Errorf("the stores had reported %d writes as logged, and the site keeps %d", reported, kept)
+			}
+		}))
+	}
+}
+
+func TestAStoreReportsNothingPastAGapInItsRedoLogAndClosesItSoon(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		l := newLedger(t, 500, time.Hour)
+		var full atomic.Bool
+		stores := l.startWithRedoFault("one", func(int) error {
+			if full.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		s := stores[0]
+		l.workFor(3 * time.Second)
+		full.Store(true)
+		l.workFor(time.Second)
+		before := s.report().Logged
+		if l.workFor(300 * time.Millisecond); s.report().Logged.Writes > max(before.Writes, s.databases.Current().Flushed().Writes) {
+			t.Fatalf("it reports %+v after %+v, and has logged nothing since", s.report().Logged, before)
+		}
+		full.Store(false)
+		last := l.workFor(4 * time.Second)
+		l.loseLog(stores, func() int { return 0 })
+		if lost := time.Duration(last-l.recoverFrom(stores)) * time.Millisecond; lost > 1500*time.Millisecond {
+			t.Errorf("four seconds after the gap, the site goes back by %v", lost)
+		}
+	})
+}
