@@ -25,6 +25,10 @@ func (h hostOfParts) DurableRanges(d *db.DB) []storeapi.RecoverableRange {
 	return checkpoint.Of(d).DurableRanges()
 }
 
+func (h hostOfParts) Mendable(d *db.DB, flushed cluster.PartitionSet) cluster.PartitionSet {
+	return checkpoint.Of(d).Mendable(flushed)
+}
+
 func (h hostOfParts) NeighbourRanges(ctx context.Context) map[cluster.Process][]storeapi.RecoverableRange {
 	return h.server.neighbourRanges(ctx)
 }

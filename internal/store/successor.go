@@ -14,7 +14,7 @@ import (
 // died since, or stem from a cluster file that was written by hand. So a partition
 // that it has taken away first lingers, for the reads that are on their way. Then it
 // is followed and offered like any other, until some store that is to keep it says
-// that it has it on its disk, and has passed through this one's position.
+// that it has it on its disk and in a checkpoint, and has passed through this one's position.
 
 // successorSearch is the applier's. One search runs at a time.
 type successorSearch struct {

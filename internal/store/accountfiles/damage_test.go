@@ -41,22 +41,24 @@ func (r *rig) copyWith(name string, content []byte) *vfs.MemFS {
 	return disk
 }
 
-// expectDamage checks that a spoiled part of a file is noticed, gives no wrong answer, and costs only the partitions with a run there.
+// expectDamage checks that a spoiled part of a file is noticed if a run lies there, gives no wrong answer, and costs only the partitions with a run there.
 func (r *rig) expectDamage(disk vfs.FS, name string, firstPage, endPage int64) {
 	r.Helper()
 	f, err := tiny.Open(dataset.Options{Files: disk, MemoryBytes: 1 << 20, Damaged: true}, r.commits[0].manifest)
 	r.must(err)
 	defer f.Close()
-	if err := f.Verify(everyFile, goOn); !damage.Is(err) {
-		r.Fatalf("verifying pages %d to %d of %s gave %v", firstPage, endPage, name, err)
-	}
-	r.must(f.Verify(func(other string) bool { return other != name }, goOn))
 	s := f.Snapshot()
 	defer s.Close()
+	liesThere := func(in *run) bool {
+		return in.file.Name == name && in.offset/pagefile.PageRoom < endPage && pagefile.PagesFor(in.offset+in.bytes()) > firstPage
+	}
+	inUse := slices.ContainsFunc(slices.Concat(s.version.State.stacks[:]...), liesThere)
+	if err := f.Verify(everyFile, goOn); inUse && !damage.Is(err) || !inUse && err != nil {
+		r.Fatalf("verifying pages %d to %d of %s gave %v; a run lies there: %v", firstPage, endPage, name, err, inUse)
+	}
+	r.must(f.Verify(func(other string) bool { return other != name }, goOn))
 	for _, p := range partitions {
-		touched := slices.ContainsFunc(s.version.State.stacks[p], func(in *run) bool {
-			return in.file.Name == name && in.offset/pagefile.PageRoom < endPage && pagefile.PagesFor(in.offset+in.bytes()) > firstPage
-		})
+		touched := slices.ContainsFunc(s.version.State.stacks[p], liesThere)
 		errs := []error{r.differs(&s, p, "")}
 		for _, key := range r.keys(30) {
 			errs = append(errs, r.differs(&s, p, "\xff", key))

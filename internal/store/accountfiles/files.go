@@ -13,6 +13,8 @@
 package accountfiles
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
@@ -178,7 +180,7 @@ func (f *Files) Durable(manifest []byte) error { return f.folder.Durable(manifes
 
 // Verify checks the wanted files against their checksums, as dataset.Archive describes.
 func (f *Files) Verify(wanted func(name string) bool, pause func(bytes int) bool) error {
-	return f.folder.Verify(wanted, pause)
+	return f.folder.VerifyExtents(slices.Values(f.folder.Current().liveExtents()), wanted, pause)
 }
 
 // DiskBytes is the size of the files, with those that wait to be deleted.

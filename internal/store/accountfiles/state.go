@@ -1,6 +1,7 @@
 package accountfiles
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -45,6 +46,7 @@ type state struct {
 type fileUse struct {
 	pagefile.Extent
 	liveBytes int64
+	livePages int64 // up to the end of the last run
 }
 
 // deadBytes leaves out the last page, whose padding no merge would save.
@@ -55,7 +57,7 @@ func (s *state) survey() {
 	files := slices.Clone(s.files)
 	places := make(map[*pagefile.Member]int, len(files))
 	for i := range files {
-		places[files[i].Member], files[i].liveBytes = i, 0
+		places[files[i].Member], files[i].liveBytes, files[i].livePages = i, 0, 0
 	}
 	s.deepest, s.filled, s.imageBytes, s.changeBytes = 0, 0, 0, 0
 	for p, runs := range &s.stacks {
@@ -69,19 +71,42 @@ func (s *state) survey() {
 				i = len(files)
 				places[r.file], files = i, append(files, fileUse{Extent: pagefile.Extent{Member: r.file}})
 			}
-			files[i].Pages = max(files[i].Pages, pagefile.PagesFor(r.offset+r.bytes()))
+			files[i].livePages = max(files[i].livePages, pagefile.PagesFor(r.offset+r.bytes()))
+			files[i].Pages = max(files[i].Pages, files[i].livePages)
 			files[i].liveBytes += r.bytes()
 		}
 	}
 	s.files = slices.DeleteFunc(files, func(u fileUse) bool { return u.liveBytes == 0 })
 }
 
-// Extents gives one extent for each file, so that a start reads one page of each and not of each run. A closed folder's state is nil.
+// Extents gives one extent for each file, so that a start reads one page of each and not of each run. That page is in use.
+// A closed folder's state is nil.
 func (s *state) Extents() iter.Seq[pagefile.Extent] {
 	return func(yield func(pagefile.Extent) bool) {
-		for i := 0; s != nil && i < len(s.files) && yield(s.files[i].Extent); i++ {
+		for i := 0; s != nil && i < len(s.files); i++ {
+			if u := s.files[i]; !yield(pagefile.Extent{Member: u.Member, Pages: u.livePages, Derived: u.Pages - u.livePages}) {
+				return
+			}
 		}
 	}
+}
+
+// liveExtents gives the pages that some run takes. Damage to any other costs nothing, so it must not take a store out of service.
+func (s *state) liveExtents() (live []pagefile.Extent) {
+	if s == nil {
+		return nil
+	}
+	runs := slices.Concat(s.stacks[:]...)
+	slices.SortFunc(runs, func(a, b *run) int { return cmp.Or(cmp.Compare(a.file.ID, b.file.ID), cmp.Compare(a.offset, b.offset)) })
+	for _, r := range runs {
+		first, end := r.offset/pagefile.PageRoom, pagefile.PagesFor(r.offset+r.bytes())
+		if n := len(live) - 1; n >= 0 && live[n].Member == r.file && first <= live[n].First+live[n].Pages {
+			live[n].Pages = end - live[n].First
+		} else {
+			live = append(live, pagefile.Extent{Member: r.file, First: first, Pages: end - first})
+		}
+	}
+	return live
 }
 
 // AppendManifest says where every run lies. So no page of a file is needed by all the partitions in it.

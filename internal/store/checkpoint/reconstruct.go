@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"holdout/internal/logpos"
@@ -20,7 +21,8 @@ import (
 // bad block in a file that the checkpoint shares.
 //
 // Invariant: the result takes the place of the damaged database only if every file that it took over has been
-// verified, and it has all the partitions as of exactly the receipt. The store is then where a crash would have left it.
+// verified, and it has its partitions as of exactly the receipt. The store is then where a crash would have left it,
+// except that it must fetch again the partitions that arrived after the checkpoint.
 
 const (
 	ReconstructionDraft   = storedir.StagingPrefix + "reconstruction-draft"
@@ -31,7 +33,8 @@ const (
 var ErrNoCheckpointLeft = errors.New("no intact checkpoint leads up to the last flush")
 
 // DraftReconstruction tries the checkpoints, newest first, and returns the one that served.
-func DraftReconstruction(ctx context.Context, env storeconf.Environment, receipt logpos.Position, wanted cluster.PartitionSet) (Checkpoint, error) {
+// It passes over one whose partitions are not enough, and enough's error then takes the place of ErrNoCheckpointLeft.
+func DraftReconstruction(ctx context.Context, env storeconf.Environment, receipt logpos.Position, enough func(cluster.PartitionSet) error) (Checkpoint, error) {
 	s, failures := setIn(env.Dir), ErrNoCheckpointLeft
 	s.scan(db.AppliedState{Position: receipt})
 	flushed, leadsUp := s.stateOfFlush(receipt)
@@ -39,9 +42,13 @@ func DraftReconstruction(ctx context.Context, env storeconf.Environment, receipt
 		return Checkpoint{}, failures
 	}
 	draft := env.Dir.Subdirectory(ReconstructionDraft)
-	order := storeapi.Alignment{Share: storeapi.Share{At: receipt.Index, Partitions: wanted}, To: flushed.Moment(0)}
+	order := storeapi.Alignment{Share: storeapi.Share{At: receipt.Index}, To: flushed.Moment(0)}
+	var lacking error
 	for _, c := range slices.Backward(s.List()) {
-		if has := s.partitionsAt(c, receipt.Index); has.Len() == 0 || wanted.Without(has).Len() > 0 {
+		if has := s.partitionsAt(c, receipt.Index); has.Len() == 0 {
+			continue
+		} else if err := enough(has); err != nil {
+			lacking = err
 			continue
 		}
 		err := s.verifyAndReplay(ctx, env, draft, c, order, func(string) bool { return true })
@@ -53,7 +60,7 @@ func DraftReconstruction(ctx context.Context, env storeconf.Environment, receipt
 		}
 		failures = errors.Join(failures, err)
 	}
-	return Checkpoint{}, failures
+	return Checkpoint{}, cmp.Or(lacking, failures)
 }
 
 // StageReconstruction is for when the damaged database is closed. The checkpoints that were passed

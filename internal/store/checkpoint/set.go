@@ -342,6 +342,19 @@ func (s *Set) Logged() db.AppliedState {
 	return logged
 }
 
+// Mendable is those of some flushed partitions that the store could reconstruct if it lost a file. If no checkpoint
+// can be made that would add to them, it is all of them, since there is nothing to wait for.
+func (s *Set) Mendable(flushed cluster.PartitionSet) cluster.PartitionSet {
+	all, at := s.List(), s.db.FlushedIndex()
+	switch {
+	case !s.isKept() || s.db.FreeSpace() < leastFreeForCheckpoint || len(all) > 0 && all[len(all)-1].At.Index >= at:
+		return flushed
+	case len(all) == 0:
+		return cluster.PartitionSet{}
+	}
+	return flushed.Intersect(s.partitionsAt(all[len(all)-1], at))
+}
+
 func (s *Set) noteGapThrough(index logpos.Index) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

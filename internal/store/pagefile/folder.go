@@ -39,7 +39,7 @@ type Extent struct {
 	*Member
 	First int64
 	Pages int64 // of data
-	// Derived counts the pages that follow, whose contents the archive can make again from the data. They are never verified.
+	// Derived counts the pages that follow, which the archive no longer reads, or can make again from the data. They are never verified.
 	Derived int64
 }
 
@@ -340,7 +340,12 @@ func (f *Folder[S]) deleteUnused(durable uint64) (err error) {
 
 // Verify checks the data in the wanted files against its checksums, as dataset.Archive describes.
 func (f *Folder[S]) Verify(wanted func(name string) bool, pause func(bytes int) bool) error {
-	for e := range f.Current().Extents() {
+	return f.VerifyExtents(f.Current().Extents(), wanted, pause)
+}
+
+// VerifyExtents is Verify for some parts of the current state's files.
+func (f *Folder[S]) VerifyExtents(extents iter.Seq[Extent], wanted func(name string) bool, pause func(bytes int) bool) error {
+	for e := range extents {
 		if !wanted(e.Name) {
 			continue
 		}

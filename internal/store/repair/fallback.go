@@ -86,7 +86,9 @@ func (a *Repairer) closeFallback() error {
 }
 
 // ownSalvage is what a rebuild that began now could fetch from the database that would then be the previous one.
-// A database with nothing wrong in any partition has none: that would be a copy for no known gain.
+//
+// That may be every partition, if the damage is in an index or in records that are no longer read. But a store also reads
+// on through the open file of one that has been deleted or replaced. So the checkpoints, which mend that, must have failed first.
 func (a *Repairer) ownSalvage(old *db.DB, atLeast logpos.Index) *db.Salvage {
 	var own *db.Salvage
 	switch fallback := a.databases.fallback.Load(); {
@@ -95,7 +97,7 @@ func (a *Repairer) ownSalvage(old *db.DB, atLeast logpos.Index) *db.Salvage {
 			own = fallback.Salvaged()
 		}
 	case old.IsDamaged() && !a.Dir.PreviousIsAhead() && !a.databases.IsOldImage(old):
-		if own = old.Salvaged(); own != nil && old.Partitions().Held.Without(own.Sound).Len() == 0 {
+		if own = old.Salvaged(); own != nil && old.Partitions().Held.Without(own.Sound).Len() == 0 && !a.reconstructionIsHopeless() {
 			return nil
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/logpos"
+	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storedir"
 	"holdout/internal/store/transfer"
@@ -71,7 +72,7 @@ func (a *Repairer) tendPrevious(ctx context.Context, d *db.DB) error {
 	switch era := a.layout.Current().Era; {
 	case old.At.Term.Era() < era.Number && !era.Had(old.At):
 		return a.leavePreviousToOperator("a forced recovery has given up some of its writes")
-	case a.inService && d.FlushedIndex() >= old.At.Index:
+	case a.inService && d.FlushedIndex() >= old.At.Index && a.couldLoseAFile(d):
 		own := a.peers.OwnSuccessor(d)
 		search.Known = append(search.Known, own)
 		switch {
@@ -94,6 +95,12 @@ func (a *Repairer) tendPrevious(ctx context.Context, d *db.DB) error {
 	w.search, search.Among = found, a.everyPeer()
 	go func() { found <- a.peers.FindSuccessors(ctx, search) }()
 	return nil
+}
+
+// couldLoseAFile reports whether the current database could be reconstructed with all that it has flushed.
+func (a *Repairer) couldLoseAFile(d *db.DB) bool {
+	flushed := d.DurablePartitions().Readable(d.FlushedIndex()).Intersect(d.Served())
+	return checkpoint.Of(d).Mendable(flushed) == flushed
 }
 
 // lacksRoom asks the disk only now and then, because the repairer runs after every message from the log.

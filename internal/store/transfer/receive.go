@@ -171,9 +171,10 @@ func (m *scheduler) loadProgress(parts *db.PartitionState) error {
 }
 
 func (m *scheduler) start(ctx context.Context, parts *db.PartitionState, partition cluster.Partition, s *source, copies []cluster.Process) {
+	lastCopy := parts.Rebuilding && m.host.HasFallback() // the cluster may be waiting for it, so the rate for moves does not apply
 	p := &pull{
 		Receiver: m.Receiver, into: m.into, source: s, peer: s.Peer, copies: copies, partition: partition, incarnation: parts.Incarnation[partition], since: parts.Since[partition],
-		move: m.isLocal(s), began: m.Clock.Monotonic(), state: m.states[partition].received, oldIDs: m.states[partition].oldIDs,
+		move: m.isLocal(s) && !lastCopy, began: m.Clock.Monotonic(), state: m.states[partition].received, oldIDs: m.states[partition].oldIDs,
 	}
 	if p.inherited = parts.Inherited.Partitions.Has(partition); p.inherited {
 		p.after = parts.Inherited.From.Times

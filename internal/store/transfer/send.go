@@ -47,6 +47,8 @@ type SenderHost interface {
 	Report() *wire.Report
 	// DurableRanges says where the database's checkpoints would lead after a crash.
 	DurableRanges(*db.DB) []storeapi.RecoverableRange
+	// Mendable is those of some flushed partitions that would survive the loss of a file.
+	Mendable(d *db.DB, flushed cluster.PartitionSet) cluster.PartitionSet
 }
 
 // A Sender answers the stores that ask what this one has, and sends them partitions.
@@ -132,7 +134,9 @@ func (s *Sender) meetRequest(ctx context.Context, from cluster.Process, out *str
 		if err != nil {
 			o.Durable = cluster.PartitionSet{} // it is about to give them up
 		} else {
-			o.Ranges = s.host.DurableRanges(d)
+			if o.Ranges = s.host.DurableRanges(d); q.wantsLineage { // the asker may delete its own copy on this answer
+				o.Durable = s.host.Mendable(d, o.Durable)
+			}
 			s.offerOrphans(&o, q)
 		}
 		if q.wantsSkew && err == nil {
