@@ -27,7 +27,7 @@ func (a *applier) obey(d *db.DB) {
 		}
 	}
 	if layout := a.layout.Current(); layout.Version >= d.Partitions().Layout {
-		d.TrackChanges(layout.Disputed)
+		d.TrackChanges(layout.Disputed, layout.Format)
 	}
 	if repaired := a.databases.LastRepair(); applied <= db.Genesis && d.Partitions().BegunAfter != repaired {
 		d.Amend(func(parts *db.PartitionState) { parts.BegunAfter = repaired })

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -14,7 +15,9 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/known"
+	"holdout/internal/lab/postinggen"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/posting"
 	"holdout/internal/posting/stored"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store/db"
@@ -153,6 +156,25 @@ func TestAPartyKeepsItsSideOfADisputeThroughAnOutage(t *testing.T) {
 		d.goOn()
 		d.sources[0] = d.sources[0].restartOn(d.sources[0].crashAfterFlush())
 		d.expectRightCopy(d.comeBack(d.disk))
+	})
+}
+
+// A reference lies in any partition, whichever accounts its payment concerns.
+func TestAPartyReturnsWithTheListingsThatWereAddedToItsPartition(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		d := newDispute(t)
+		ref := keyInPartitionZero(posting.RefNamespace, "order-")
+		d.goOn()
+		d.postings.OnlyReference = ref[1:]
+		d.postings.Pass(time.Second)
+		d.add(d.postings.Effects(20, 2))
+		s := d.comeBack(d.disk)
+		d.expectRightCopy(s)
+		found := d.readAll(&siteAt{stores: []*running{s}, at: d.Last()}, wire.PostingQuery{Account: ref, Time: math.MaxInt64, Number: math.MaxUint64, Limit: 1000})
+		want := slices.DeleteFunc(d.postings.Kept(d.postings.Times), func(p postinggen.Posting) bool { return !p.ListedUnder(ref) })
+		if len(want) == 0 || !slices.Equal(found, want) {
+			t.Errorf("it finds %d postings of %d under the reference", len(found), len(want))
+		}
 	})
 }
 

@@ -8,10 +8,9 @@ import (
 // Touches reports whether a command may read or write a record that is disputed. If there is a view, that
 // includes the keys that the records of its ids name; Missing must then have listed nothing for it.
 //
-// Streams do not count. A gateway needs its stream for every write, whichever partitions that concerns,
-// and each batch overwrites the stream's record in all copies.
+// Only the records that schema.Kinds calls frozen count.
 func Touches(c command.Command, disputed func(key []byte) bool, view schema.View) (touches bool) {
-	visit := func(key []byte) { touches = touches || disputed(key) }
+	visit := func(key []byte) { touches = touches || schema.IsFrozenByDispute(key) && disputed(key) }
 	c.EachPart(func(o command.Operation) {
 		for number := range o.Cited {
 			key := CitationKey(number, c.ValueLimit())
@@ -22,7 +21,7 @@ func Touches(c command.Command, disputed func(key []byte) bool, view schema.View
 		}
 		for i := 0; o.Keys.Left > 0 && !touches; i++ {
 			key := o.Keys.Bytes()
-			if len(key) == 0 || key[0] == command.NamespaceStream {
+			if len(key) == 0 || !schema.IsFrozenByDispute(key) {
 				continue
 			}
 			visit(key)

@@ -36,6 +36,8 @@ type History struct {
 	NamePadding int
 	// References is how many there are. Half of the commands have one, unless it is zero.
 	References int
+	// OnlyReference, unless nil, is that of every command that has no other.
+	OnlyReference []byte
 
 	random  *rand.Rand
 	encoder posting.Encoder
@@ -80,7 +82,7 @@ func (h *History) Blocks(commands, legs int) (blocks [][]byte) {
 			t.PostingTime = max(t.PostingTime, startTime) + uint64(h.random.IntN(3))
 		}
 		id := fmt.Appendf(nil, "%016x%016x", h.random.Uint64(), h.random.Uint64())
-		var ref []byte
+		ref := h.OnlyReference
 		if h.References > 0 && id[0]%2 == 0 { // it takes no dice, so the history is otherwise the same with and without
 			ref = RefKey(int(id[1]) % h.References)[1:]
 		}

@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func TestAPartitionCountsAsUnchangedFromItsLastWriteAndNotFromItsDispute(t *test
 		r.each(round, round+1, "TRANSFER t%d a0 a1 1")
 		written := r.Applied().Index
 		r.apply()
-		r.TrackChanges(Only(p))
+		r.TrackChanges(Only(p), format.Newest)
 		if got := r.Partitions().Unchanged[p]; got != written {
 			t.Errorf("it is unchanged after index %d, and was last written at %d", got, written)
 		}

@@ -13,6 +13,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/engine/schema"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/store/keyspace"
@@ -269,7 +270,7 @@ func (d *DB) selectUnmarked(c Chunk, selected func(mvcc.Change)) (err error) {
 		changes, err = d.differenceTo(c.replaced, changes)
 	}
 	if c.keepsClients {
-		changes = slices.DeleteFunc(slices.Clone(changes), func(c mvcc.Change) bool { return IsClientsRecord(keyspace.KeyOfPath(c.Path)) })
+		changes = slices.DeleteFunc(slices.Clone(changes), func(c mvcc.Change) bool { return schema.IsFrozenByDispute(keyspace.KeyOfPath(c.Path)) })
 	}
 	if err != nil || len(changes) == 0 {
 		return err

@@ -17,6 +17,8 @@ import (
 type lastChanges struct {
 	indexes [cluster.Partitions]atomic.Uint64
 	saved   atomic.Bool // they go to the disk with each write-back
+	// listingsFlow is false until format.Sixth. An earlier binary may take these indexes over, and sends a party no listings.
+	listingsFlow bool
 }
 
 func (c *lastChanges) of(p cluster.Partition) logpos.Index { return logpos.Index(c.indexes[p].Load()) }

@@ -13,6 +13,7 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/engine/schema"
 	"holdout/internal/keyhash"
 	"holdout/internal/logpos"
 	"holdout/internal/store/db"
@@ -354,7 +355,7 @@ func (s *sendJob) add(key []byte, r db.Record) bool {
 
 // pack puts a record into the next chunk, unless the receiver has inherited it.
 func (s *sendJob) pack(key []byte, r db.Record) {
-	if !db.MayFollow(key, r.Value, s.after) || s.keptAt != 0 && db.IsClientsRecord(key) {
+	if !db.MayFollow(key, r.Value, s.after) || s.keptAt != 0 && schema.IsFrozenByDispute(key) {
 		s.passedOver += len(key) + len(r.Value)
 	} else if s.patch != patchDryRun {
 		s.payload = appendRecord(s.payload, key, r)
