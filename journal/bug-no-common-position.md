@@ -2,7 +2,7 @@
 
 [A later check](limits-checked.md) says which part of this is a limit of the fault model, and which is still a bug.
 
-**Open,** in fewer cases than at first.
+**Fixed** for full and slow disks at the last voter. Stores whose past was damaged or removed are still refused: see [what is open](#what-is-open).
 
 **How it showed.** An independent review of [torn-recovery](bug-torn-recovery.md) listed the cases in which `holdout recover` refuses stores that each have all their files. The last site's log is lost, its stores crashed some writes apart, and one of them cannot go back to where another stands, because it lacks its *past*: its checkpoints and redo log.
 No answer is wrong, and nothing is changed or deleted. But the way on is another site or a backup, which lose more than the stores have.
@@ -13,8 +13,8 @@ So stores whose `data/past` was removed by hand are refused, and always will be.
 | the store | why it had no past | now |
 |---|---|---|
 | is on a file system without hard links | it made no checkpoint, and logged a warning | **fixed.** It [refuses to start](../internal/store/storedir/links.go) |
-| had a disk too full for writes for 15 s | it gave its past up, so that deletions would free room | **fixed,** unless it has under 5 MiB free: see below |
-| is more than 1 GiB of redo log ahead of a neighbour | the room for that is bounded | open |
+| had a disk too full for writes for 15 s | it gave its past up, so that deletions would free room | **fixed:** see below |
+| is more than 1 GiB of redo log ahead of a neighbour | the room for that is bounded | **fixed** at the last voter, whose [writes now wait](bug-slow-stores-lose-more.md) for a store that lags by 3 s |
 | was rebuilt, or repaired by the scrub, just before | it never had that partition as of the earlier position | open for the few seconds until its neighbours have logged as far |
 | has a damaged checkpoint or redo log | that was the only copy of those records as of the common position | open, but [damage now costs nothing before it](bug-torn-redo-tail.md) |
 
@@ -69,17 +69,28 @@ That holds only for a disk that is really full, and even that one need not give 
 **The cost.** Beside a neighbour that is down, such a store can fill its disk and stop following its log, until the neighbour is back or room is made.
 `TestAStoreWhoseReserveWasTakenCanBeRecovered` was the expected failure. It and `TestAStoreThatLongLacksItsReserveBeginsItsPastAgainOnceFewSitesVote` fail without these rules, and `TestDeletionsMakeRoomAtTheLastSiteWithoutTheReserve` shows that deletions still free the disk.
 
+## No room for a checkpoint
+
+A store with 1 to 5 MiB free had given up its past, could not begin another, and went on flushing. Beside a neighbour that was down, it soon stood at a position which that neighbour would never reach.
+We had kept this because "it must still flush deletions, or its disk would stay full for good". That was a wrong guess. In a test with 3 MiB free and 80% of the keys deleted, the store never got its room back, with or without this fix. So those flushes bought nothing.
+
+While fewer than three sites vote, such a store now [writes only what its neighbours have flushed](../internal/store/checkpoint/reserve.go), and keeps the rest in its buffer. It cannot go back to them, but they can go back to it. This is the option that lost above. It needs no new message, since the stores already ask each other where their checkpoints lead.
+
+**The cost.** Beside a neighbour that is down or has no checkpoint either, the store fills its buffer and then stops following its log, until that neighbour is back or 5 MiB are free. Of two stores that both lose their checkpoints, each stays at its last flush, and those may differ.
+
+`TestAStoreWithNoRoomForACheckpointCanBeRecovered` was the expected failure. `TestAStoreWithNoRoomForACheckpointStillFlushesWhatItsNeighbourHas` shows that it goes on beside a neighbour that runs.
+
 ## What is open
 
 | the store | why we give up |
 |---|---|
-| has under 5 MiB free | It has no room for a checkpoint, and must still flush deletions, or its disk would stay full for good |
-| is over 1 GiB of redo log ahead of a neighbour that lags | Any bound can be passed. We did not raise it to the free space, because a store reads its whole redo log when it starts |
+| has lost `data/past` in the crash that took the log, as when it is removed by hand | It had every reason to think that it could go back. We looked at the postings as a second record of the lost writes. They cover no keys, and their blocks may lie at the store that is behind |
+| is over 1 GiB of redo log ahead of a neighbour that lags, at a site that is not the last voter | Any bound can be passed. We did not raise it to the free space, because a store reads its whole redo log when it starts |
 | has a damaged checkpoint, or has only just been rebuilt | It has no copy of the earlier state |
 
 Once the past is gone, no recovery is possible. Let one write set `a` and `b`, which are on two stores. The first store has applied it, and has forgotten the old `a`. The second has never seen the new `b`. Clusters that differ in just those two values leave the same two disks, so neither the state before the write nor the one after it can be computed from them.
 
-**Tests.** `TestAStoreWithNoRoomForACheckpointCanBeRecovered` is the expected failure. `TestAStoreThatNeededTheRoomOfItsPastCanBeRecovered` was that at first, and now passes. `TestAStoreRefusesAFileSystemWithoutHardLinks` covers hard links.
+**Tests.** `TestAStoreThatNeededTheRoomOfItsPastCanBeRecovered` was the first expected failure, and now passes. `TestAStoreRefusesAFileSystemWithoutHardLinks` covers hard links.
 `TestNearlyFullStoresThatCrashApartComeToOneState` and `TestDeletionsMakeRoomWhileThePastIsKept` fail without the reserve. `TestDeletionsMakeRoomBesideANeighbourThatIsDown` and `TestDeletionsMakeRoomAtTheLastSiteOnceTheNeighbourIsBack` show that the past does not keep a disk full for good.
 
-Index: the operator's commands | intact stores that shared no position could not be recovered from. **Open** where a store has no room for a checkpoint, or never had one
+Index: the operator's commands | intact stores that shared no position could not be recovered from. Still refused where a store has lost its checkpoints, or never had one

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/engine"
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/simdisk"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
@@ -235,10 +234,18 @@ func TestAStoreWithNoRoomForACheckpointCanBeRecovered(t *testing.T) {
 		c.fillFirstDisk()
 		c.disks[0].capacity.Store(c.disks[0].used() + 3*storedir.LeastFree)
 		c.crashApart(c.deletions[:10], 2*checkpoint.StuckFlushes)
-		var seen error
-		if _, shares := c.plan(c.stores); shares == nil {
-			seen = errors.New("two intact stores have no position in common")
-		}
-		known.Bug(t, "no-common-position", "no position in common", seen)
+		c.expectSiteAt(c.stores, c.recoverFrom(c.stores))
+	})
+}
+
+func TestAStoreWithNoRoomForACheckpointStillFlushesWhatItsNeighbourHas(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := newLastSiteWithoutReserve(t)
+		c.fillFirstDisk()
+		c.disks[0].capacity.Store(c.disks[0].used() + 3*storedir.LeastFree)
+		c.idle(2)
+		c.Add(c.deletions[:10]...)
+		deleted := c.Last()
+		c.eventually("it has flushed the deletions", func() bool { c.idle(1); return c.stores[0].report().Flushed >= deleted })
 	})
 }

@@ -78,6 +78,7 @@ func (k *Keeper) Run(ctx context.Context) {
 				d.NoteFreedSpace() // reclaim may have given up for want of the room that is now free
 			}
 		})
+		k.stayBehindNeighbours(ctx, d)
 		if len(s.List()) > 1 && now-askedAt >= every/2 {
 			askedAt = now
 			if common, slowest, ok := k.CommonIndex(ctx, d); ok {

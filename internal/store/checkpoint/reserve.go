@@ -1,11 +1,13 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
 	"holdout/internal/logpos"
 	"slices"
 	"time"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/store/db"
@@ -22,6 +24,7 @@ import (
 //
 // While fewer than three sites vote they may have the cluster's only whole state. They then go only if the disk is full, or
 // if they are stuck and take the last of the reserve, and never while a neighbour may stand before the store's last flush.
+// Until it has room for a checkpoint again, the store then writes only what its neighbours have flushed.
 //
 // journal/bug-no-common-position.md has the alternatives.
 
@@ -63,16 +66,41 @@ func (k *Keeper) mustGiveUp(ctx context.Context, w *reserveWatch, d *db.DB, shor
 }
 
 // neighboursHavePassed reports whether no recovery could need the store to go back before its last flush.
-// A neighbour that does not answer may stand anywhere, so it counts only if the site is whole without it.
 func (k *Keeper) neighboursHavePassed(ctx context.Context, d *db.DB) bool {
-	flushed := d.FlushedIndex()
-	passed := d.DurablePartitions().Readable(flushed)
+	return k.flushedByNeighbours(ctx, d) >= d.FlushedIndex()
+}
+
+// flushedByNeighbours is how far the site's other stores could come after a crash, with all the partitions that this one lacks.
+// A neighbour that does not answer may stand anywhere, so that is zero unless the site is whole without it.
+func (k *Keeper) flushedByNeighbours(ctx context.Context, d *db.DB) logpos.Index {
+	lacking, through := cluster.AllPartitions().Without(d.DurablePartitions().Readable(d.FlushedIndex())), db.Latest
+	var newest []storeapi.RecoverableRange
 	for _, ranges := range k.host.NeighbourRanges(ctx) {
-		if newest := ranges[len(ranges)-1]; newest.Through.Index >= flushed {
-			passed = passed.Union(newest.Partitions)
+		newest = append(newest, ranges[len(ranges)-1])
+	}
+	slices.SortFunc(newest, func(a, b storeapi.RecoverableRange) int { return cmp.Compare(b.Through.Index, a.Through.Index) })
+	for _, r := range newest {
+		if lacking.Len() > 0 {
+			lacking, through = lacking.Without(r.Partitions), r.Through.Index
 		}
 	}
-	return passed == cluster.AllPartitions()
+	if lacking.Len() > 0 {
+		return 0
+	}
+	return through
+}
+
+// stayBehindNeighbours keeps a store that has no room for a checkpoint from writing what its neighbours have not flushed.
+// It could not go back to them, but they can go back to it.
+func (k *Keeper) stayBehindNeighbours(ctx context.Context, d *db.DB) {
+	s := Of(d)
+	if !s.indispensable.Load() || d.Partitions().Rebuilding || len(s.List()) > 0 || !s.outOfSpace.Load() && d.FreeSpace() >= leastFreeForCheckpoint {
+		d.WriteOnlyThrough(0)
+	} else if through := k.flushedByNeighbours(ctx, d); through == db.Latest {
+		d.WriteOnlyThrough(0)
+	} else {
+		d.WriteOnlyThrough(max(through, db.Genesis))
+	}
 }
 
 // hasRoomToBegin reports whether a set that was given up should be kept again.

@@ -88,7 +88,9 @@ func (d *DB) checkFreeSpace() urgency {
 }
 
 // OutOfSpace reports whether the database has had to stop following the log.
-func (d *DB) OutOfSpace() bool { return d.diskFull.Load() && d.buffer.IsFull() }
+func (d *DB) OutOfSpace() bool {
+	return (d.diskFull.Load() || d.buffer.HasBarrier()) && d.buffer.IsFull()
+}
 
 // Compact goes partition by partition, since it needs room for a second copy of each step.
 // It calls pause before each step, until that returns false. It gives up at an error, which Pebble reports in the background too.

@@ -57,6 +57,9 @@ func (d *DB) TakeFreedSpace() bool { return d.deleted.Swap(false) }
 // It reports false if some of them are on their way there already.
 func (d *DB) KeepInMemoryAfter(i logpos.Index) bool { return d.buffer.KeepAt(i) }
 
+// WriteOnlyThrough keeps the entries after an index off the disk, even if the store must then stop following the log. Zero ends that.
+func (d *DB) WriteOnlyThrough(i logpos.Index) { d.buffer.SetBarrier(i) }
+
 // KeepableFrom is the lowest state that KeepInMemoryAfter accepts.
 func (d *DB) KeepableFrom() AppliedState { return d.buffer.SealedThrough() }
 

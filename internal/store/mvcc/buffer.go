@@ -44,7 +44,9 @@ type Buffer struct {
 	sealed        int
 	sealedThrough AppliedState
 	// kept, unless zero, is an index that sealedThrough does not pass while there is room: see KeepAt.
-	kept        atomic.Uint64
+	kept atomic.Uint64
+	// barrier, unless zero, is an index that sealedThrough does not pass even if the buffer is full. KeepAt overrules it.
+	barrier     atomic.Uint64
 	agingPaused atomic.Bool // no segment retires for its age
 }
 
@@ -65,6 +67,12 @@ func (buf *Buffer) StartAt(state AppliedState) {
 
 // PauseAging says whether segments stay whatever their age.
 func (buf *Buffer) PauseAging(paused bool) { buf.agingPaused.Store(paused) }
+
+// SetBarrier keeps the entries after an index from being sealed, or ends that if it is zero. Release does not undo it.
+func (buf *Buffer) SetBarrier(i logpos.Index) { buf.barrier.Store(uint64(i)) }
+
+// HasBarrier reports whether SetBarrier is in force.
+func (buf *Buffer) HasBarrier() bool { return buf.barrier.Load() != 0 }
 
 // BetweenSnapshots calls change while no snapshot is being taken.
 func (buf *Buffer) BetweenSnapshots(change func()) {
@@ -165,6 +173,9 @@ func (buf *Buffer) Seal(now, trail time.Duration, everything bool) *Segment {
 		return nil
 	}
 	kept := logpos.Index(buf.kept.Load())
+	if barrier := logpos.Index(buf.barrier.Load()); kept == 0 && barrier != 0 && seg.Last().Index > barrier {
+		return nil
+	}
 	keeps := kept != 0 && kept >= buf.sealedThrough.Index && kept < seg.Last().Index && (everything || bytesOf(rest) < buf.MaxBytes)
 	if keeps && kept == buf.sealedThrough.Index {
 		return nil
