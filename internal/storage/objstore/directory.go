@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"holdout/internal/storage/datadir"
@@ -160,7 +161,7 @@ func (d directory) remove(name string) error {
 		return unlessGone(err)
 	}
 	parent := path.Dir(name)
-	for parent != "." && os.Remove(d.path(parent)) == nil { // which removes only an empty directory
+	for parent != "." && syscall.Rmdir(d.path(parent)) == nil { // os.Remove would also unlink a symbolic link to a full directory
 		parent = path.Dir(parent)
 	}
 	return unlessGone(datadir.SyncDir(d.path(parent)))

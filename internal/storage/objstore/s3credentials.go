@@ -23,9 +23,8 @@ var (
 )
 
 // usualProvider looks for credentials where AWS's own tools do.
-// The role is not in the library's chain, since that drops its errors and goes on anonymously.
 type usualProvider struct {
-	fixed credentials.Chain
+	given givenKeys
 	role  *credentials.IAM // nil if none may be asked for
 
 	hasRole bool              // the environment names one, or one has answered
@@ -34,7 +33,7 @@ type usualProvider struct {
 
 // usualCredentials handles AWS_EC2_METADATA_DISABLED, which the library ignores.
 func usualCredentials() *credentials.Credentials {
-	p := &usualProvider{fixed: credentials.Chain{Providers: []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}}}
+	p := new(usualProvider)
 	p.hasRole = cmp.Or(os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE"), os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"), os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI")) != ""
 	if p.hasRole || !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") {
 		p.role = &credentials.IAM{Client: &http.Client{Timeout: 5 * time.Second}}
@@ -43,7 +42,7 @@ func usualCredentials() *credentials.Credentials {
 }
 
 func (p *usualProvider) RetrieveWithCredContext(cc *credentials.CredContext) (credentials.Value, error) {
-	if login, err := p.fixed.RetrieveWithCredContext(cc); err != nil || login.AccessKeyID+login.SecretAccessKey != "" {
+	if login, err := p.given.retrieve(cc); err != nil || isWhole(login) {
 		p.ofRole = credentials.Value{}
 		return login, err
 	} else if p.role == nil {
@@ -69,5 +68,5 @@ func (p *usualProvider) IsExpired() bool {
 	if p.ofRole.AccessKeyID != "" {
 		return p.role.IsExpired()
 	}
-	return p.fixed.IsExpired()
+	return p.given.isExpired()
 }
