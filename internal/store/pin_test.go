@@ -14,6 +14,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/engine/schema"
+	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/storage/backupfile"
@@ -46,16 +47,16 @@ func testAPinOutlastsTheWindowAndLetsTheStoreStop(t *testing.T) {
 	r := newRig(t)
 	want := r.settleIDs("before", 30, 1)
 	s := r.startSite("one")[0]
-	at, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
+	at, err := s.pinPosition(t.Context(), storeapi.PinRequest{Newest: format.Newest, Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
 	if err != nil {
 		t.Fatal(err)
 	}
 	r.settleIDs("after", 30, 1)
 	s.awaitFlushed(r.Last())
-	if _, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: 2, At: r.Last()}); err == nil || !strings.Contains(err.Error(), "another backup") {
+	if _, err := s.pinPosition(t.Context(), storeapi.PinRequest{Newest: format.Newest, Backup: 2, At: r.Last()}); err == nil || !strings.Contains(err.Error(), "another backup") {
 		t.Errorf("a second backup got %v", err)
 	}
-	if _, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: 1, At: at.Index}); err == nil {
+	if _, err := s.pinPosition(t.Context(), storeapi.PinRequest{Newest: format.Newest, Backup: 1, At: at.Index}); err == nil {
 		t.Error("a position that has left the window was pinned")
 	}
 
@@ -150,7 +151,7 @@ func testABackupHasEachSettledIDOnce(t *testing.T) {
 	if err := database.Whitebox().PlantInArchive(again...); err != nil {
 		t.Fatal(err)
 	}
-	at, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
+	at, err := s.pinPosition(t.Context(), storeapi.PinRequest{Newest: format.Newest, Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
 	var tally schema.Tally
 	for p := range cluster.AllPartitions().All() {
 		var file closingBuffer
@@ -172,13 +173,27 @@ func TestALogsSnapshotGivesWayToAnOperatorsBackup(t *testing.T) {
 		r.settleIDs("before", 30, 1)
 		s := r.startSite("one")[0]
 		for i, step := range []struct{ yields, admitted bool }{{true, true}, {false, true}, {true, false}} {
-			_, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: uint64(i), At: r.Last(), Partitions: cluster.AllPartitions(), Yields: step.yields})
+			_, err := s.pinPosition(t.Context(), storeapi.PinRequest{Newest: format.Newest, Backup: uint64(i), At: r.Last(), Partitions: cluster.AllPartitions(), Yields: step.yields})
 			if (err == nil) != step.admitted {
 				t.Errorf("backup %d got %v", i, err)
 			}
 		}
 		if err := s.export(t.Context(), storeapi.Part{Backup: 0}, new(closingBuffer)); err != errNotPinned {
 			t.Errorf("the backup that gave way got %v", err)
+		}
+	})
+}
+
+func TestNoPositionIsPinnedForACommandThatLacksItsFormat(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		r.settleIDs("id", 1, 1)
+		s := r.startSite("one")[0]
+		for stated, pins := range map[format.Version]bool{0: false, format.Newest - 1: false, format.Newest: true, format.Newest + 1: true} {
+			_, err := s.pinPosition(t.Context(), storeapi.PinRequest{Newest: stated, Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
+			if pins != (err == nil) || err != nil && !strings.Contains(err.Error(), "cannot write") {
+				t.Errorf("a command that states format %d gets %v", stated, err)
+			}
 		}
 	})
 }

@@ -63,6 +63,9 @@ func (s *Server) savePart(ctx context.Context, q storeapi.UploadRequest, p *pinn
 	report.Saved, err = repository.WritePart(ctx, q.PartOrder, p.moment, func(since engine.Times, visit backupfile.Visitor) error {
 		return v.ThrottledScan(ctx, rest).PartitionSince(q.Partition, since, lastingOnly(v, visit))
 	})
+	if errors.Is(err, backuprepo.ErrOldCommand) { // another pass would only repeat it
+		return storeapi.UploadReport{Misconfigured: err.Error()}, nil
+	}
 	return report, err
 }
 

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -136,7 +138,7 @@ func listBackupsCommand() *cobra.Command {
 				if fmt.Fprintf(table, "%s\t%v\t%d\t%v", s.ID, s.Position, s.Index, s.Cursor); s.Leaderless {
 					fmt.Fprint(table, "  (leaderless)")
 				}
-				if catalog.Unproven(s) {
+				if catalog.Doubt(s) != "" {
 					fmt.Fprint(table, "  (unproven)")
 				}
 				fmt.Fprintln(table)
@@ -178,7 +180,7 @@ func printPostings(cmd *cobra.Command, r *backuprepo.Repository, p *backuprepo.P
 	}
 	row("kept", since, p.End.Time, next, p.End.Number)
 	if p.Unread.Number != 0 {
-		fmt.Fprintf(table, "Snapshots from before format 9 also have postings, up to %v. A full `holdout backup verify` shows which.\n", p.Unread)
+		fmt.Fprintf(table, "Snapshots of earlier releases also have postings, up to %v. A full `holdout backup verify` shows which.\n", p.Unread)
 	}
 	keep, _, err := r.PostingsKeptFor(cmd.Context())
 	if keep > 0 {
@@ -202,16 +204,19 @@ func printTimeline(out io.Writer, catalog backuprepo.Catalog) error {
 		}
 		fmt.Fprintf(table, "%s\t%v\t%v\t%v to %v\n", verdict, span.From, span.To, span.From.Cursor, span.To.Cursor)
 	}
-	if unproven := unprovenIn(catalog); len(unproven) > 0 {
-		fmt.Fprintf(table, "\nThese snapshots are unproven: %s.\n%s. A snapshot that you take now is not in doubt.\n", strings.Join(unproven, ", "), backuprepo.UnprovenAdvice)
+	unproven := unprovenIn(catalog)
+	for _, doubt := range slices.Sorted(maps.Keys(unproven)) {
+		fmt.Fprintf(table, "\nThese snapshots are unproven: %s.\n%s. A snapshot that you take now is not in doubt.\n", strings.Join(unproven[doubt], ", "), doubt)
 	}
 	return table.Flush()
 }
 
-func unprovenIn(catalog backuprepo.Catalog) (ids []string) {
+// unprovenIn gives the ids of the unproven snapshots, by their doubt.
+func unprovenIn(catalog backuprepo.Catalog) map[string][]string {
+	ids := map[string][]string{}
 	for _, s := range catalog.Snapshots {
-		if catalog.Unproven(s) {
-			ids = append(ids, s.ID)
+		if doubt := catalog.Doubt(s); doubt != "" {
+			ids[doubt] = append(ids[doubt], s.ID)
 		}
 	}
 	return ids

@@ -73,7 +73,7 @@ No hold expires in the new cluster until you run holdout resume-expiry.`,
 func RegisterUnproven(cmd *cobra.Command, choice *backup.Choice) {
 	// This restores a repository's snapshot of format 7; there is no gain to measure. It is off because such a snapshot can mix two
 	// histories. Turn it on if the cluster's hosts never all went back to old disks. See journal/bug-snapshot-builds-on-a-lost-history.md.
-	cmd.Flags().BoolVar(&choice.Unproven, "unproven", false, "accept a repository's snapshot of format 7, which is sound unless all hosts once went back to old disks")
+	cmd.Flags().BoolVar(&choice.Unproven, "unproven", false, "accept a repository's snapshot that backup list calls unproven, such as one of format 7")
 }
 
 func CheckRestoreFlags(choice backup.Choice) error {

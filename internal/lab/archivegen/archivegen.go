@@ -60,7 +60,7 @@ func snapshot(ctx context.Context, r *backuprepo.Repository, h *postinggen.Histo
 		}
 	}
 	if err == nil {
-		_, err = d.Commit(ctx, at, false)
+		_, err = d.Commit(ctx, at, logpos.History{}, false)
 	}
 	return err
 }

@@ -228,7 +228,7 @@ func (r *rig) snapshotIn(repository *backuprepo.Repository, at backupfile.Moment
 		r.must(err)
 		r.must(draft.Add(ctx, p, saved))
 	}
-	_, err = draft.Commit(ctx, at, false)
+	_, err = draft.Commit(ctx, at, logpos.History{}, false)
 	r.must(err)
 }
 

@@ -98,7 +98,7 @@ func (s *snapshotting) run(ctx context.Context) (*backuprepo.Manifest, error) {
 			fmt.Fprintf(s.Log, "Reading position %d from the stores of %s.\n", from.at.Index, from.site)
 			s.draft.KeepAlive(ctx)
 			if err = s.pass(ctx, from); err == nil {
-				return s.draft.Commit(ctx, from.at, !from.current)
+				return s.draft.Commit(ctx, from.at, s.history, !from.current)
 			} else if needsOperator(err) && ctx.Err() == nil { // pin fails with these errors once no site is left
 				s.unfit[from.site], advanced = err, time.Now()
 				fmt.Fprintf(s.Log, "Passing over %s: %v\n", from.site, err)

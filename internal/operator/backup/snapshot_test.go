@@ -96,7 +96,7 @@ func testASnapshotBuildsOnlyOnItsOwnHistory(t *testing.T) {
 			saved.Part.History[0].Lapses = math.MaxInt64
 			err = draft.Add(ctx, p, saved)
 		}
-		if _, err := draft.Commit(ctx, moment, false); err != nil {
+		if _, err := draft.Commit(ctx, moment, logpos.History{}, false); err != nil {
 			t.Fatal(err)
 		}
 		m, _, err := Snapshot(ctx, f.client, r, SnapshotOptions{Options: Options{Log: io.Discard}})

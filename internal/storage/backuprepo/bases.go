@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
 )
@@ -89,8 +90,11 @@ func (d *Draft) findBases(ctx context.Context) error {
 			return err
 		}
 	}
-	if offers["the newest snapshot"], err = r.newestSnapshot(ctx); err != nil {
+	newest, err := r.newestManifest(ctx)
+	if err != nil || newest != nil && newest.At.Format >= format.Fifth && newest.mayHidePostings() { // the drafts may have built on it
 		return err
+	} else if newest != nil {
+		offers["the newest snapshot"] = newest.offer()
 	}
 	sizes, err := r.inventory(ctx)
 	if err != nil {
@@ -107,7 +111,8 @@ func (d *Draft) findBases(ctx context.Context) error {
 	return nil
 }
 
-func (r *Repository) newestSnapshot(ctx context.Context) (offer, error) {
+// newestManifest gives nil if no leader has vouched for any snapshot, or if the last such manifest is damaged.
+func (r *Repository) newestManifest(ctx context.Context) (*Manifest, error) {
 	snapshots, err := r.Snapshots(ctx)
 	if snapshots = vouched(snapshots); err != nil || len(snapshots) == 0 {
 		return nil, err
@@ -118,11 +123,15 @@ func (r *Repository) newestSnapshot(ctx context.Context) (offer, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	return m, nil
+}
+
+func (m *Manifest) offer() offer {
 	bases := offer{}
 	for p, part := range m.Parts {
 		bases[cluster.Partition(p)] = &Base{At: m.At, Keys: m.Keys, Part: part}
 	}
-	return bases, nil
+	return bases
 }
 
 func (r *Repository) finishedBy(ctx context.Context, s sibling) (offer, error) {

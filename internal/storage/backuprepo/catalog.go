@@ -14,8 +14,8 @@ type Catalog struct {
 	Snapshots []Snapshot // oldest first
 	Segments  []Segment  // in the order of their ends
 
-	stray    map[string]bool // see findStrays
-	unproven map[string]bool
+	stray  map[string]bool   // see findStrays
+	doubts map[string]string // see Doubt
 }
 
 // Catalog lists the repository. It needs no key.
@@ -29,7 +29,7 @@ func (r *Repository) Catalog(ctx context.Context) (Catalog, error) {
 
 // listCatalog calls no snapshot unproven, and so need not read every manifest.
 func (r *Repository) listCatalog(ctx context.Context) (c Catalog, err error) {
-	c.unproven = map[string]bool{}
+	c.doubts = map[string]string{}
 	if c.Snapshots, err = r.Snapshots(ctx); err != nil {
 		return c, err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
 )
 
@@ -127,13 +128,17 @@ func (d *Draft) SentBytes() int64 {
 }
 
 // Commit makes the draft a snapshot. Every partition must have been added, as of the same moment.
-func (d *Draft) Commit(ctx context.Context, at backupfile.Moment, mayLackWrites bool) (*Manifest, error) {
+// The log is the leader's, or zero if no leader was asked.
+func (d *Draft) Commit(ctx context.Context, at backupfile.Moment, log logpos.History, mayLackWrites bool) (*Manifest, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	r := d.repository
 	m := &Manifest{
 		Snapshot: Snapshot{ID: d.ID, Position: newPosition(at.Term.Era(), at.Index, at.Times), Leaderless: d.options.Leaderless},
-		At:       at, Keys: r.keys, MayLackWrites: mayLackWrites,
+		At:       at, Keys: r.keys, MayLackWrites: mayLackWrites, Terms: logpos.LineageAt(positionOf(at)),
+	}
+	if len(log.Terms) > 0 && log.Compare(positionOf(at)) == logpos.Contained {
+		m.Terms = log.Terms.UpTo(at.Index)
 	}
 	sizes, err := r.inventory(ctx)
 	if err != nil {

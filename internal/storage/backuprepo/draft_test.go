@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/logpos"
 )
 
 // begin starts a draft, and saves its first partitions.
@@ -23,7 +24,7 @@ func (w *world) finish(d *Draft, index int) error {
 	at := w.Entries[index].Moment
 	err := w.save(w.t.Context(), d.repository, d, at, cluster.Partitions)
 	if err == nil {
-		_, err = d.Commit(w.t.Context(), at, false)
+		_, err = d.Commit(w.t.Context(), at, logpos.History{}, false)
 	}
 	return err
 }

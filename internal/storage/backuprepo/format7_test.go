@@ -11,6 +11,7 @@ func (w *world) rewriteInFormat7(snapshots ...*Manifest) {
 	ctx, r := w.t.Context(), w.writer(w.bucket)
 	for _, m := range snapshots {
 		m.At.Format, w.Entries[m.Index].Format = format.Third, format.Third
+		m.Terms = nil
 		for p := range m.Parts {
 			m.Parts[p] = withoutChecksums(m.Parts[p])
 		}

@@ -11,6 +11,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/lab/known"
+	"holdout/internal/logpos"
 )
 
 // afterOldDisks returns a cluster that has given up a payment, and whose only snapshot has that payment.
@@ -38,7 +39,7 @@ func (w *world) buildInFormat7On(stray *Manifest) *Manifest {
 		base.At.Term, base.At.Mark = at.Term, at.Mark
 	}
 	must(t, w.save(t.Context(), r, d, at, cluster.Partitions))
-	m, err := d.Commit(t.Context(), at, false)
+	m, err := d.Commit(t.Context(), at, logpos.History{}, false)
 	must(t, err)
 	w.rewriteInFormat7(m, stray)
 	return m
@@ -140,7 +141,7 @@ func TestTheMomentsBeforeTheFirstSnapshotOfFormat8AreUnproven(t *testing.T) {
 	must(t, err)
 	want := []Span{{From: old.Position, To: first.Position, Restorable: true, Unproven: true}, {From: first.Position, To: end, Restorable: true}}
 	for _, c := range []Catalog{listed, verified.Catalog} {
-		if !slices.Equal(c.Timeline(), want) || !c.Unproven(old.Snapshot) || c.Unproven(first.Snapshot) {
+		if !slices.Equal(c.Timeline(), want) || !c.isOfFormat7(old.Snapshot) || c.isOfFormat7(first.Snapshot) {
 			t.Errorf("the timeline is %+v", c.Timeline())
 		}
 	}

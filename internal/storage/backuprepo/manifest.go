@@ -97,6 +97,9 @@ type Manifest struct {
 	Keys          string                   `json:"keys"` // a hash of the recipients of all its objects
 	MayLackWrites bool                     `json:"may_lack_writes,omitempty"`
 	Parts         [cluster.Partitions]Part `json:"parts"`
+	// Terms is the lineage of the log up to the snapshot, which tells whether an earlier position is of its history.
+	// It is nil if release 1.4.0 or an earlier one wrote the manifest.
+	Terms logpos.Lineage `json:"terms,omitempty"`
 
 	// Tally counts the accounts, open holds and keys, and their money. It is kept under seal, so it is zero until unsealTally.
 	Tally schema.Tally `json:"-"`
@@ -198,8 +201,8 @@ func (r *Repository) About(ctx context.Context, s Snapshot) (About, error) {
 
 // ChangesKeys reports whether the newest snapshot is known to be for other recipients than the next would be.
 func (r *Repository) ChangesKeys(ctx context.Context) (bool, error) {
-	bases, err := r.newestSnapshot(ctx)
-	return bases != nil && bases[0].Keys != r.keys, err
+	m, err := r.newestManifest(ctx)
+	return m != nil && m.Keys != r.keys, err
 }
 
 // unsealTally fills in a manifest's tally, and so proves that the cluster wrote the manifest.

@@ -56,9 +56,10 @@ type Base struct {
 // fits reports whether a part as of a moment may share the layers of a base. It does not prove that the two are of one history,
 // which takes the log's lineage: see Draft.Base. A forced recovery gives up postings and uses their numbers again, so
 // the first snapshot of each era is whole. So is the first with checksums, since Prune could otherwise never check a snapshot.
+// So is the first after one that may be stripped.
 func (b *Base) fits(at backupfile.Moment) bool {
 	return b.At.Term.Era() == at.Term.Era() && b.At.Index <= at.Index && b.At.Uptime <= at.Uptime && b.At.Postings <= at.Postings &&
-		!positionOf(at).Lacks(positionOf(b.At)) && !b.Part.lacksChecksums()
+		!positionOf(at).Lacks(positionOf(b.At)) && !b.Part.lacksChecksums() && !lacksFifth(b.At)
 }
 
 func positionOf(at backupfile.Moment) logpos.Position {

@@ -21,7 +21,7 @@ type Target struct {
 	kind     targetKind
 	at       Position // of which only the field that goes with the kind is set
 	snapshot string
-	// Unproven accepts a snapshot of format 7. The flag --unproven says why it is off.
+	// Unproven accepts a snapshot of format 7, or a stripped one. The flag --unproven says why it is off.
 	Unproven bool
 }
 
@@ -102,10 +102,12 @@ func (r *Repository) follow(ctx context.Context, from Snapshot, enough func(Posi
 // Resolve finds the point that a target means. It never settles for an earlier one because of a gap in the archive.
 func (r *Repository) Resolve(ctx context.Context, t Target) (*Point, error) {
 	p, err := r.findPoint(ctx, t)
-	if err == nil && isUnproven(p.snapshot.At) && !t.Unproven {
-		return nil, r.errorUnproven(p.snapshot.Snapshot)
+	if err != nil || t.Unproven || p.snapshot.isStripped() && len(p.links) > 0 { // every entry of the log has all the times
+		return p, err
+	} else if doubt := p.snapshot.doubt(); doubt != "" {
+		return nil, fmt.Errorf("snapshot %s in %s is unproven. %s", p.snapshot.ID, r, doubt)
 	}
-	return p, err
+	return p, nil
 }
 
 func (r *Repository) findPoint(ctx context.Context, t Target) (*Point, error) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/posting"
 	"holdout/internal/posting/stored"
 	"holdout/internal/storage/backupfile"
@@ -121,8 +120,8 @@ func (m *Manifest) postingList() *postingList {
 			list.Layers = append(list.Layers, placedLayer{cluster.Partition(p), l})
 		}
 	}
-	list.Layers = slices.DeleteFunc(list.Layers, func(l placedLayer) bool {
-		return !l.Trail && (m.At.Postings == 0 || m.At.Format >= format.Fifth && hasNoRun(l.Layer))
-	})
+	if !m.mayHidePostings() {
+		list.Layers = slices.DeleteFunc(list.Layers, func(l placedLayer) bool { return !l.Trail && hasNoRun(l.Layer) })
+	}
 	return list
 }

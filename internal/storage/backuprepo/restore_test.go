@@ -159,7 +159,7 @@ func checkRerunOfAKilledDraft(t *testing.T, deadAfter time.Duration, atOnce bool
 		}
 		w.expectRestore("", w.Last().Index)
 	}
-	_, err = killed.Commit(t.Context(), at, false)
+	_, err = killed.Commit(t.Context(), at, logpos.History{}, false)
 	expectError(t, err, "taken it for dead")
 }
 

@@ -75,7 +75,7 @@ func TestNoSingleListingMakesPruneDeleteWhatIsNeeded(t *testing.T) {
 	must(t, start.save(t.Context(), running.repository, running, start.Last().Moment, cluster.Partitions))
 	finished := start.bucket
 	start = start.fork(t)
-	last, err := running.Commit(t.Context(), start.Last().Moment, false)
+	last, err := running.Commit(t.Context(), start.Last().Moment, logpos.History{}, false)
 	must(t, err)
 
 	for _, duringBackup := range []bool{true, false} {

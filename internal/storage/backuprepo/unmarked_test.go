@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/logpos"
 )
 
 // withoutReceipts has three full snapshots as format 7 leaves them, an hour apart. It needs virtual time.
@@ -233,7 +234,7 @@ func TestAMissingSnapshotOfFormat7WithNoDataOfItsOwnIsSpared(t *testing.T) {
 		w.run()
 		must(t, w.bucket.Put(t.Context(), markerName(slow.ID), marker))
 		must(t, w.save(t.Context(), slow.repository, slow, w.Last().Moment, cluster.Partitions))
-		m, err := slow.Commit(t.Context(), w.Last().Moment, false)
+		m, err := slow.Commit(t.Context(), w.Last().Moment, logpos.History{}, false)
 		must(t, err)
 		if w.rewriteInFormat7(first, full, m); !slices.Equal(data, w.bucket.Names(dataDir)) {
 			t.Fatal("the snapshot has data of its own")

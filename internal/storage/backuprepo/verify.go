@@ -107,7 +107,7 @@ func (v *verifier) checkManifests(ctx context.Context, sizes inventory, read boo
 		} else if err != nil {
 			continue
 		}
-		v.unproven[s.ID] = isUnproven(m.At)
+		v.doubts[s.ID] = m.doubt()
 		for p, part := range m.Parts {
 			if err := v.note(ctx, v.checkPresent(sizes, cluster.Partition(p), part)); err != nil {
 				return err

@@ -218,7 +218,7 @@ func (w *world) trySnapshot(r *Repository, options DraftOptions, at backupfile.M
 	if err != nil {
 		return nil, 0, err
 	}
-	m, err = d.Commit(w.t.Context(), at, false)
+	m, err = d.Commit(w.t.Context(), at, w.Released(), false)
 	return m, d.SentBytes(), err
 }
 

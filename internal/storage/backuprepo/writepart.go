@@ -117,6 +117,9 @@ func (r *Repository) WritePart(ctx context.Context, order PartOrder, at backupfi
 // the moment up to which those have all history, the last posting up to which they have the blocks, and the records of state that they have.
 func (r *Repository) inherit(ctx context.Context, order PartOrder, saved *SavedPart) (since engine.Times, blocksUntil uint64, known *knownRecords, err error) {
 	base := order.Base
+	if base != nil && saved.At.Format >= format.Fifth && mayPassOnAGap(base.At, saved.At) {
+		return since, 0, nil, ErrOldCommand
+	}
 	if base == nil || base.Keys != r.keys || !base.fits(saved.At) { // with other recipients, the old layers would need the old key for ever
 		return since, 0, nil, nil
 	}
