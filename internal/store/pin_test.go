@@ -2,9 +2,12 @@ package store
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -14,7 +17,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/engine/schema"
-	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/storage/backupfile"
@@ -47,16 +49,16 @@ func testAPinOutlastsTheWindowAndLetsTheStoreStop(t *testing.T) {
 	r := newRig(t)
 	want := r.settleIDs("before", 30, 1)
 	s := r.startSite("one")[0]
-	at, err := s.pinPosition(t.Context(), storeapi.PinRequest{Newest: format.Newest, Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
+	at, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
 	if err != nil {
 		t.Fatal(err)
 	}
 	r.settleIDs("after", 30, 1)
 	s.awaitFlushed(r.Last())
-	if _, err := s.pinPosition(t.Context(), storeapi.PinRequest{Newest: format.Newest, Backup: 2, At: r.Last()}); err == nil || !strings.Contains(err.Error(), "another backup") {
+	if _, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: 2, At: r.Last()}); err == nil || !strings.Contains(err.Error(), "another backup") {
 		t.Errorf("a second backup got %v", err)
 	}
-	if _, err := s.pinPosition(t.Context(), storeapi.PinRequest{Newest: format.Newest, Backup: 1, At: at.Index}); err == nil {
+	if _, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: 1, At: at.Index}); err == nil {
 		t.Error("a position that has left the window was pinned")
 	}
 
@@ -151,7 +153,7 @@ func testABackupHasEachSettledIDOnce(t *testing.T) {
 	if err := database.Whitebox().PlantInArchive(again...); err != nil {
 		t.Fatal(err)
 	}
-	at, err := s.pinPosition(t.Context(), storeapi.PinRequest{Newest: format.Newest, Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
+	at, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
 	var tally schema.Tally
 	for p := range cluster.AllPartitions().All() {
 		var file closingBuffer
@@ -173,7 +175,7 @@ func TestALogsSnapshotGivesWayToAnOperatorsBackup(t *testing.T) {
 		r.settleIDs("before", 30, 1)
 		s := r.startSite("one")[0]
 		for i, step := range []struct{ yields, admitted bool }{{true, true}, {false, true}, {true, false}} {
-			_, err := s.pinPosition(t.Context(), storeapi.PinRequest{Newest: format.Newest, Backup: uint64(i), At: r.Last(), Partitions: cluster.AllPartitions(), Yields: step.yields})
+			_, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: uint64(i), At: r.Last(), Partitions: cluster.AllPartitions(), Yields: step.yields})
 			if (err == nil) != step.admitted {
 				t.Errorf("backup %d got %v", i, err)
 			}
@@ -188,12 +190,12 @@ func TestNoPositionIsPinnedForACommandThatLacksItsFormat(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		r := newRig(t)
 		r.settleIDs("id", 1, 1)
-		s := r.startSite("one")[0]
-		for stated, pins := range map[format.Version]bool{0: false, format.Newest - 1: false, format.Newest: true, format.Newest + 1: true} {
-			_, err := s.pinPosition(t.Context(), storeapi.PinRequest{Newest: stated, Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
-			if pins != (err == nil) || err != nil && !strings.Contains(err.Error(), "cannot write") {
-				t.Errorf("a command that states format %d gets %v", stated, err)
-			}
+		mux, answer := http.NewServeMux(), httptest.NewRecorder()
+		r.startSite("one")[0].Operations(mux)
+		ofRelease140, _ := json.Marshal(storeapi.PinRequest{Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
+		mux.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/operations/"+string(storeapi.Pin), bytes.NewReader(ofRelease140)))
+		if answer.Code != http.StatusForbidden || !strings.Contains(answer.Body.String(), "cannot write") {
+			t.Errorf("the answer is %d: %s", answer.Code, answer.Body)
 		}
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/engine/schema"
-	"holdout/internal/format"
 	"holdout/internal/lab/postinggen"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
@@ -274,7 +273,7 @@ func testABackupHasEachKeptPostingOnce(t *testing.T) {
 	r.pay(40, 10*time.Millisecond)
 	r.postings.Pass(time.Hour - 30*time.Second)
 	r.pay(5, 0)
-	at, err := s.pinPosition(t.Context(), storeapi.PinRequest{Newest: format.Newest, Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
+	at, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
 	if err != nil {
 		t.Fatal(err)
 	}

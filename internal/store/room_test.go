@@ -14,7 +14,6 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/logpos"
@@ -97,7 +96,7 @@ func TestABackupLetsGoOfTheTablesThatAFullDiskNeeds(t *testing.T) {
 		r, disk := newRig(t), newFixedDisk(vfs.NewMem(), 8*fixedDiskReserve)
 		s := r.startOn("one/store-0", t.TempDir(), disk)
 		s.awaitFlushed(r.addMegabytes(2))
-		if _, err := s.pinPosition(t.Context(), storeapi.PinRequest{Newest: format.Newest, Backup: 1, At: r.Last(), Partitions: s.owned()}); err != nil {
+		if _, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: 1, At: r.Last(), Partitions: s.owned()}); err != nil {
 			t.Fatal(err)
 		}
 		pin := s.pins.find(1)

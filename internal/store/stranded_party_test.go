@@ -14,7 +14,6 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/lab/known"
 	"holdout/internal/lab/postinggen"
 	"holdout/internal/lab/simtest"
@@ -46,7 +45,7 @@ func TestAStrandedCopyIsExportedOnlyAsEvidence(t *testing.T) {
 		want := r.settleIDs("had", 5, 1)
 		stood := r.Last()
 		s := r.strand(r.startSite("one")[0])
-		pin := storeapi.PinRequest{Newest: format.Newest, Backup: 1, At: stood, Partitions: cluster.AllPartitions()}
+		pin := storeapi.PinRequest{Backup: 1, At: stood, Partitions: cluster.AllPartitions()}
 		_, listing := s.inventory(t.Context(), struct{}{})
 		if _, pinning := s.pinPosition(t.Context(), pin); listing == nil || pinning == nil {
 			t.Errorf("an ordinary backup gets %v and %v", listing, pinning)

@@ -2,7 +2,6 @@ package storeapi
 
 import (
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/storage/backupfile"
@@ -68,8 +67,6 @@ type PinRequest struct {
 	Readers int `json:"readers,omitempty"`
 	// Yields lets any other backup take the place of this one.
 	Yields bool `json:"yields,omitempty"`
-	// Newest is the latest format that the caller speaks. Releases up to 1.4.0 leave it out, so zero means format.Fifth.
-	Newest format.Version `json:"newest,omitempty"`
 }
 
 // Part asks for the file of one partition.

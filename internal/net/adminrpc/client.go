@@ -114,6 +114,7 @@ func (c *Client) exchange(ctx context.Context, p cluster.Process, method, path s
 		return nil, err
 	}
 	request.Header.Set(identityHeader, identity(c.Cluster, p))
+	stateFormat(request)
 	addReport(request)
 	// This ignores HTTP_PROXY, and keeps no connection to a process that may die.
 	direct := &http.Transport{DisableKeepAlives: true, DialContext: c.Dial, TLSClientConfig: c.Access.Sign(request, c.Cluster, p)}

@@ -48,9 +48,9 @@ func (op BulkOperation[Request, Response]) Handle(mux *http.ServeMux, do func(co
 
 func handleJSON[Request, Response any](mux *http.ServeMux, name string, limit int64, do func(context.Context, Request) (Response, error)) {
 	handle(mux, name, limit, func(w http.ResponseWriter, r *http.Request, request Request) {
-		response, err := do(r.Context(), request)
+		response, err := do(withCallersFormat(r), request)
 		if err != nil {
-			http.Error(w, err.Error(), http.StatusConflict)
+			http.Error(w, err.Error(), statusOf(err))
 			return
 		}
 		WriteJSON(w, response)

@@ -11,7 +11,7 @@ import (
 )
 
 // A backup command passes the stores' answers through its own structs, and so drops the fields that it does not know. A store therefore
-// pins no position of a later format than the command states. Releases 1.3.0 and 1.4.0 state none, and their pins look alike.
+// pins no position of a later format than the command speaks: see adminrpc.RequireFormat. But it cannot tell release 1.3.0 from 1.4.0 then.
 // So a command of 1.3.0 that ran across `holdout finish-upgrade` could write a snapshot of format 9 without that format's fields.
 //
 // Such a snapshot is stripped. It has every record, but neither the times by which refunds are found, nor the runs of its postings.
