@@ -103,7 +103,10 @@ func (s *search) givenUp() bool {
 	if (n < t.FirstFork || n > t.LastFork) && s.isCursor(n-1) && s.query.Inclusive {
 		return false
 	}
-	_, known := s.timeOf(n)
+	time, known := s.timeOf(n)
+	if known && s.query.Inclusive && s.probed[n] == nil && s.bound.Time < time {
+		return false // it may be one past a cursor that is too old to tell, and then its reader has missed posting n
+	}
 	return known || n > t.Postings // otherwise it is too old to tell, and its successor is not kept
 }
 
@@ -139,9 +142,6 @@ func (s *search) firstAfterBound(oldestServes bool) (start uint64, refusal *wire
 	}
 	if start, err = s.divide(s.query.Inclusive); err != nil {
 		return 0, nil, err
-	}
-	if start == s.bound.Number && s.isCursor(start) && s.probed[start] == nil {
-		start++ // the bound's own posting is not kept, which is no gap after it
 	}
 	if err = s.load(start-1, start); err == nil && !oldestServes && s.gapAt(start) {
 		refusal, err = s.explainGap(start, wire.PageTrimmed)

@@ -160,7 +160,7 @@ func (s *site) naive(q wire.PostingQuery) (want []postinggen.Posting, status wir
 		return nil, status
 	}
 	for _, p := range s.All[:len(s.All)-len(kept)] {
-		if !q.Backward && p.Compare(bound) > 0 && bound != (posting.Cursor{}) {
+		if !q.Backward && (p.Compare(bound) > 0 || p.Cursor == bound && q.Inclusive) && bound != (posting.Cursor{}) {
 			return nil, wire.PageTrimmed
 		}
 	}
@@ -189,6 +189,8 @@ func (s *site) judgeCursor(q wire.PostingQuery) wire.PageStatus {
 	case isCursor(q.Number) || q.Inclusive && isCursor(q.Number-1):
 		return wire.PageOK
 	case q.Number < oldestWithTime && (len(s.kept()) == 0 || s.kept()[0].Time >= uint64(q.Time)):
+		return wire.PageTrimmed
+	case q.Number == oldestWithTime && q.Inclusive && slices.ContainsFunc(s.All, func(p postinggen.Posting) bool { return p.Number == q.Number && p.Time > uint64(q.Time) }):
 		return wire.PageTrimmed
 	}
 	return wire.PageForked
@@ -346,6 +348,21 @@ func TestTheOriginalClusterRefusesTheCursorsOfARestoredOne(t *testing.T) {
 	for number := range s.Times.Postings + 5 {
 		if got, status := s.query(t, after(posting.Cursor{Time: meanwhile, Number: number + 1})); status != wire.PageForked {
 			t.Fatalf("posting %d of the restored cluster has the status %d, and %d postings after it", number+1, status, len(got))
+		}
+	}
+}
+
+func TestAReaderThatGoesOnFromOnePastItsCursorIsToldOfEachLapsedPosting(t *testing.T) {
+	s := newSite(1, 1, 70)
+	for s.Pass(time.Hour); len(s.All) < 2000; s.Pass(time.Hour) {
+		s.grow(1)
+		lapsed := len(s.All) - len(s.kept())
+		for i, p := range s.All[lapsed-3 : lapsed] {
+			q, want := after(posting.Cursor{Time: p.Time, Number: p.Number + 1}), []wire.PageStatus{wire.PageTrimmed, wire.PageTrimmed, wire.PageOK}[i]
+			q.Inclusive = true
+			if _, status := s.query(t, q); status != want {
+				t.Fatalf("one past %v has the status %d, want %d. The last posting that has lapsed is %v", p.Cursor, status, want, s.All[lapsed-1].Cursor)
+			}
 		}
 	}
 }
