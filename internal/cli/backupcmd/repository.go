@@ -15,6 +15,7 @@ import (
 	"filippo.io/age"
 	"github.com/spf13/cobra"
 
+	"holdout/internal/cli"
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/operator/backup"
@@ -164,6 +165,9 @@ func printPostings(cmd *cobra.Command, r *backuprepo.Repository, p *backuprepo.P
 	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "POSTINGS\tFROM\tUNTIL\tNUMBERS")
 	row := func(verdict string, from, through, first, last uint64) {
+		if verdict == "kept" && first <= p.Unproven.Number {
+			verdict = "unproven"
+		}
 		if first <= last {
 			fmt.Fprintf(table, "%s\t%v\t%v\t%d to %d\n", verdict, backuprepo.Position{Millis: int64(from)}, backuprepo.Position{Millis: int64(through)}, first, last)
 		}
@@ -179,6 +183,9 @@ func printPostings(cmd *cobra.Command, r *backuprepo.Repository, p *backuprepo.P
 		next, since = max(next, h.Last+1), max(since, h.Through)
 	}
 	row("kept", since, p.End.Time, next, p.End.Number)
+	if p.Unproven.Number != 0 {
+		fmt.Fprintf(table, "The postings up to %v are unproven. %s to an export or a seal.\n", p.Unproven, backuprepo.UnprovenPostingsAdvice)
+	}
 	if p.Unread.Number != 0 {
 		fmt.Fprintf(table, "Snapshots of earlier releases also have postings, up to %v. A full `holdout backup verify` shows which.\n", p.Unread)
 	}
@@ -256,6 +263,7 @@ func describeSnapshot(out io.Writer, r *backuprepo.Repository, m *backuprepo.Man
 func pruneCommand() *cobra.Command {
 	var keep, keepPostings, identity string
 	var options backuprepo.PruneOptions
+	var consent cli.ConsentFlags
 	cmd := &cobra.Command{
 		Use:   "prune LOCATION --keep DURATION",
 		Short: "Delete what a repository needs only for older moments",
@@ -274,12 +282,19 @@ the oldest one that stays.`,
 				options.KeepPostings = new(time.Duration)
 				if *options.KeepPostings, err = parseKeep("keep-postings", keepPostings); err != nil {
 					return err
+				} else if postings := *options.KeepPostings; postings > 0 && postings < options.Keep {
+					return fmt.Errorf("--keep-postings %s is shorter than --keep %s, so nothing is pruned. The unit m is minutes: give months as days, as in 540d", keepPostings, keep)
 				}
 			}
 			out := cmd.OutOrStdout()
 			r, err := backup.Choice{From: args[0], Identity: identity, Progress: printProgress(out)}.Repository(cmd.Context())
 			if err != nil {
 				return err
+			}
+			if options.KeepPostings != nil && !options.DryRun {
+				if err := confirmShorter(cmd, &consent, r, *options.KeepPostings); err != nil {
+					return err
+				}
 			}
 			options.Now = time.Now()
 			pruned, err := r.Prune(cmd.Context(), options)
@@ -313,8 +328,24 @@ the oldest one that stays.`,
 	// nor a receipt. Turn it on for one run if prune asks for it. See journal/prune-infers-nothing.md.
 	cmd.Flags().BoolVar(&options.NoneMissing, "none-missing", false, "confirm that backup list shows every snapshot of a repository that an earlier release made")
 	cmd.Flags().StringVar(&identity, "identity", "", "the `file` with the secret key, which is needed only to check a snapshot from before format 8")
+	consent.Register(cmd)
 	cmd.MarkFlagRequired("keep")
 	return cmd
+}
+
+// confirmShorter asks before a repository keeps postings for less time than it remembers, or may have remembered.
+func confirmShorter(cmd *cobra.Command, consent *cli.ConsentFlags, r *backuprepo.Repository, asked time.Duration) error {
+	remembered, _, err := r.PostingsKeptFor(cmd.Context())
+	until := fmt.Sprintf("%s keeps postings for %s.", r, cluster.FormatPeriod(remembered))
+	switch {
+	case errors.Is(err, objstore.ErrUnavailable):
+		return err
+	case err != nil:
+		until = fmt.Sprintf("It is not known for how long postings were to be kept: %v.", err)
+	case asked >= remembered:
+		return nil
+	}
+	return consent.Confirm(cmd, fmt.Sprintf("%s With --keep-postings %s, older ones are deleted for good.", until, cluster.FormatPeriod(asked)), "yes")
 }
 
 func parseKeep(flag, text string) (time.Duration, error) {

@@ -55,7 +55,7 @@ Its name must end in .parquet, .csv or .jsonl. It appears only once it is comple
 and until then the work is in the directory FILE.partial.` + momentHelp + resumableHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			o := export.Options{File: args[0], Progress: flags.progress(cmd)}
+			o := export.Options{File: args[0], Progress: flags.progress(cmd), Unproven: flags.archive.Unproven}
 			if o.Format, err = export.FormatOf(o.File); err != nil {
 				return err
 			}
@@ -79,6 +79,7 @@ and until then the work is in the directory FILE.partial.` + momentHelp + resuma
 	}
 	if flags.register(cmd); rows == "postings" {
 		flags.registerRepository(cmd)
+		flags.registerUnproven(cmd)
 	}
 	return cmd
 }

@@ -55,12 +55,21 @@ func (f *ledgerFlags) registerRepository(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.archive.Identity, "identity", "", "the `file` with the secret key of an encrypted repository")
 }
 
+// registerUnproven is for a command that reads a repository's postings.
+func (f *ledgerFlags) registerUnproven(cmd *cobra.Command) {
+	// This reads postings that the repository cannot prove; there is no gain to measure. It is off because they may have been given up.
+	// Turn it on if the cluster is gone, and never had a forced recovery or old disks. See journal/bug-given-up-postings-are-exported.md.
+	cmd.Flags().BoolVar(&f.archive.Unproven, "unproven", false, "also read the postings that backup list calls unproven")
+}
+
 // openRepository gives nil if the command is to ask the cluster.
 func (f *ledgerFlags) openRepository(cmd *cobra.Command) (*backuprepo.Repository, error) {
 	if cmd.Flags().Changed("repository") {
 		return f.archive.Repository(cmd.Context())
 	} else if f.archive.Identity != "" {
 		return nil, errors.New("--identity needs --repository")
+	} else if f.archive.Unproven {
+		return nil, errors.New("--unproven needs --repository")
 	}
 	return nil, nil
 }

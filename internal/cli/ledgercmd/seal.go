@@ -42,6 +42,7 @@ A user with the role read-only is enough.`,
 	}
 	flags.register(cmd)
 	flags.registerRepository(cmd)
+	flags.registerUnproven(cmd)
 	cmd.Flags().StringVar(&after, "after", "", "go on from this `seal`, or begin a new chain after a bare cursor (default: begin with posting 1)")
 	cmd.Flags().StringVar(&check, "check", "", "stop at this `seal`, and fail if it differs")
 	return cmd
@@ -51,6 +52,7 @@ func sealFrom(cmd *cobra.Command, flags *ledgerFlags, o seal.Options) (seal.Seal
 	if r, err := flags.openRepository(cmd); err != nil {
 		return seal.Seal{}, err
 	} else if r != nil {
+		o.Unproven = flags.archive.Unproven
 		return seal.OfRepository(cmd.Context(), r, o)
 	}
 	client, _, err := flags.connect()

@@ -25,6 +25,7 @@ type Options struct {
 	Client     *ledgerclient.Client
 	ClusterID  string
 	Repository *backuprepo.Repository // in place of those two, for FromRepository
+	Unproven   bool                   // see backuprepo.PostingsOptions.AcceptUnproven
 	File       string
 	Format     Format
 	Progress   io.Writer

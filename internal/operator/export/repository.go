@@ -40,7 +40,7 @@ func FromRepository(ctx context.Context, o Options, from, until time.Time) (summ
 	out := newParts[postingRow](work, o.Format, &state.Parts)
 	defer out.abandon()
 	from, until = ledgerclient.RoundUp(from), ledgerclient.RoundUp(until)
-	archive, err := r.Postings(ctx, backuprepo.PostingsOptions{Read: true, Since: uint64(max(from.UnixMilli(), 0))})
+	archive, err := r.Postings(ctx, backuprepo.PostingsOptions{Read: true, AcceptUnproven: o.Unproven, Since: uint64(max(from.UnixMilli(), 0))})
 	if err != nil {
 		return Summary{}, err
 	}

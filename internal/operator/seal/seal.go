@@ -6,6 +6,7 @@
 package seal
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -70,6 +71,7 @@ func (c *chain) add(p *posting.Posting) {
 type Options struct {
 	After    Seal
 	Check    *Seal // nil for all up to the newest
+	Unproven bool  // see backuprepo.PostingsOptions.AcceptUnproven
 	Progress io.Writer
 }
 
@@ -122,7 +124,7 @@ func OfRepository(ctx context.Context, r *backuprepo.Repository, o Options) (Sea
 	if err := o.validate(); err != nil {
 		return Seal{}, err
 	}
-	archive, err := r.Postings(ctx, backuprepo.PostingsOptions{Read: true, Since: o.After.Cursor.Time})
+	archive, err := r.Postings(ctx, backuprepo.PostingsOptions{Read: true, AcceptUnproven: o.Unproven, Since: o.After.Cursor.Time})
 	if err != nil {
 		return Seal{}, err
 	}
@@ -132,7 +134,7 @@ func OfRepository(ctx context.Context, r *backuprepo.Repository, o Options) (Sea
 	} else {
 		err = archive.CheckEnd(ctx)
 	}
-	if err != nil {
+	if err = cmp.Or(err, archive.CheckProven(min(o.After.Cursor.Number+1, last))); err != nil {
 		return Seal{}, err
 	}
 	if start, err := archive.Cursor(ctx, o.After.Cursor.Number); err != nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/posting"
 	"holdout/internal/posting/stored"
 	"holdout/internal/storage/backupfile"
@@ -98,6 +99,7 @@ func spareLayers(layers []Layer) int {
 type postingList struct {
 	At     backupfile.Moment `json:"at"`
 	Layers []placedLayer     `json:"layers"`
+	Terms  logpos.Lineage    `json:"terms,omitempty"` // see Manifest. A list that outlives its snapshot has only the recent ones
 
 	outlives bool // its snapshot has been pruned
 }
@@ -113,8 +115,16 @@ func (l *postingList) position() Position {
 	return newPosition(l.At.Term.Era(), l.At.Index, l.At.Times)
 }
 
+// history leaves out a lineage of one term, which may only stand for the position: see logpos.LineageAt.
+func (l *postingList) history() logpos.History {
+	if len(l.Terms) < 2 {
+		return logpos.History{End: positionOf(l.At)}
+	}
+	return logpos.History{End: positionOf(l.At), Terms: l.Terms}
+}
+
 func (m *Manifest) postingList() *postingList {
-	list := &postingList{At: m.At}
+	list := &postingList{At: m.At, Terms: m.Terms}
 	for p, part := range m.Parts {
 		for _, l := range part.History {
 			list.Layers = append(list.Layers, placedLayer{cluster.Partition(p), l})

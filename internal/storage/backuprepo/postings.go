@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"holdout/internal/format"
+	"holdout/internal/logpos"
 	"holdout/internal/posting"
 	"holdout/internal/posting/stored"
 )
@@ -17,7 +17,7 @@ import (
 // was given up, whose numbers were used again. This file chooses one source for each posting of the newest history.
 //
 // It works back from the end, since each run names the cursor before it, and the same number has another time in another history.
-// Behind a hole nothing vouches for a run. There it takes the latest, and leaves out what a forced recovery has given up.
+// Behind a hole no cursor vouches for a run, and truehistory.go decides.
 
 // Postings is what a repository has of the ledger's history.
 type Postings struct {
@@ -26,10 +26,13 @@ type Postings struct {
 	Holes       []Hole // oldest first
 	// Unread is the last posting of the snapshots from before format.Fifth, if those were not read. The rest does not count them.
 	Unread posting.Cursor
+	// Unproven is the last posting that may be of a history that was given up, or zero. All before it are in doubt too.
+	Unproven posting.Cursor
 	// Format is that of the newest snapshot.
 	Format format.Version
 
 	repository   *Repository
+	readsAll     bool          // see PostingsOptions.AcceptUnproven
 	sources      []source      // oldest first
 	closedUntil  uint64        // see engine.Times.ClosedUntil
 	beyond       *Position     // see chain
@@ -48,6 +51,7 @@ type Hole struct {
 type source struct {
 	PostingRun
 	of     Position     // the latest snapshot that has it, or the end of the link
+	list   *postingList // of that snapshot
 	layer  *placedLayer // only if a list has it, and no snapshot
 	pieces []piece
 	link   *link
@@ -59,6 +63,8 @@ type PostingsOptions struct {
 	Read bool
 	// Since is a time in Unix milliseconds before which no posting is wanted. It can spare reading the snapshots from before format.Fifth.
 	Since uint64
+	// AcceptUnproven lets the postings up to Postings.Unproven be read. The flag --unproven says why it is off.
+	AcceptUnproven bool
 	// note, if set, takes the error of an object that cannot be read, and returns any that ends the search.
 	note func(error) error
 }
@@ -69,6 +75,10 @@ type search struct {
 	PostingsOptions
 	lists []*postingList // newest first, and without the layers that a newer one has
 	found []source
+
+	newest     logpos.History    // the latest that is known to be true, or zero
+	doubtedEnd posting.Cursor    // End, if the log may have gone on without it
+	forks      map[uint64]uint64 // by era: the first number that it has used again
 }
 
 // Postings finds the postings that the repository has.
@@ -86,7 +96,7 @@ func (r *Repository) Postings(ctx context.Context, o PostingsOptions) (*Postings
 	if err != nil {
 		return nil, err
 	}
-	s := &search{Postings: &Postings{repository: r, End: top.reach.Cursor, closedUntil: top.reach.Cursor.Time, beyond: top.beyond}, PostingsOptions: o}
+	s := &search{Postings: &Postings{repository: r, End: top.reach.Cursor, closedUntil: top.reach.Cursor.Time, beyond: top.beyond, readsAll: o.AcceptUnproven}, PostingsOptions: o, forks: map[uint64]uint64{}}
 	gaps, err := s.readLists(ctx, snapshots, top.snapshot)
 	if err == nil && o.Read {
 		var end *Point
@@ -99,7 +109,7 @@ func (r *Repository) Postings(ctx context.Context, o PostingsOptions) (*Postings
 		return s.Postings, err
 	}
 	s.addChain(top)
-	if err := s.addOlderLayers(ctx); err != nil {
+	if err := cmp.Or(s.addOlderLayers(ctx), s.judgeEnd(ctx, top)); err != nil {
 		return nil, err
 	}
 	if err = s.choose(ctx); err == nil && (len(s.Holes) > 0 || s.Before.Number > snapshots[0].Cursor.Number) { // the log may have them
@@ -114,7 +124,7 @@ func (r *Repository) Postings(ctx context.Context, o PostingsOptions) (*Postings
 	for g := range gaps.All() {
 		if i := slices.IndexFunc(s.Holes, func(h Hole) bool { return h.First <= g.First.Number && g.Last.Number <= h.Last }); i >= 0 {
 			s.Holes[i].Gap = s.Holes[i].First == g.First.Number && s.Holes[i].Last == g.Last.Number
-		} else if g.Last.Number > s.Before.Number {
+		} else if g.Last.Number > s.Before.Number && g.First.Number <= s.End.Number {
 			s.Holes = append(s.Holes, Hole{First: g.First.Number, Last: g.Last.Number, From: g.First.Time, Through: g.Last.Time, Gap: true})
 		}
 	}
@@ -138,13 +148,13 @@ func (s *search) readLists(ctx context.Context, snapshots []Snapshot, top Snapsh
 			if seen[l.ID] = true; hasNoRun(l.Layer) {
 				continue
 			}
-			found := source{PostingRun: l.Postings, of: o.list.position(), pieces: l.part().pieces(l.Partition)}
+			found := source{PostingRun: l.Postings, of: o.list.position(), list: o.list, pieces: l.part().pieces(l.Partition)}
 			if o.list.outlives {
 				found.layer = &l
 			}
 			s.found = append(s.found, found)
 		}
-		s.lists = append(s.lists, o.list)
+		s.lists, s.forks[o.list.position().Era] = append(s.lists, o.list), o.list.At.LastFork
 		return nil
 	}
 	newestFirst := slices.Clone(snapshots)
@@ -159,7 +169,7 @@ func (s *search) readLists(ctx context.Context, snapshots []Snapshot, top Snapsh
 		return outcome{list: m.postingList()}, nil
 	}, func(snapshot Snapshot, o outcome) error {
 		if snapshot == top && o.list != nil {
-			gaps, s.Format = o.list.At.Gaps, o.list.At.Format
+			gaps, s.Format, s.newest = o.list.At.Gaps, o.list.At.Format, o.list.history()
 		}
 		return add(o)
 	})
@@ -207,7 +217,7 @@ func (s *search) addOlderLayers(ctx context.Context) error {
 				}
 			} else if hasNoRun(l.Layer) {
 				for _, p := range l.part().pieces(l.Partition) {
-					objects = append(objects, source{of: list.position(), pieces: []piece{p}})
+					objects = append(objects, source{of: list.position(), list: list, pieces: []piece{p}})
 				}
 			}
 		}
@@ -233,7 +243,8 @@ func (s *search) addOlderLayers(ctx context.Context) error {
 
 // choose sets the sources and the holes.
 func (s *search) choose(ctx context.Context) error {
-	s.sources, s.Holes, s.Before = nil, nil, s.End
+	s.sources, s.Holes, s.Before, s.Unproven = nil, nil, s.End, s.doubtedEnd
+	j := s.newJudge()
 	slices.SortStableFunc(s.found, func(a, b source) int { return cmp.Compare(b.Last.Number, a.Last.Number) })
 	var covering []source // those that have the number of s.Before
 	for rest := s.found; s.Before.Number > 0; {
@@ -243,7 +254,7 @@ func (s *search) choose(ctx context.Context) error {
 		covering = slices.DeleteFunc(covering, func(c source) bool { return c.Previous.Number >= s.Before.Number })
 		chosen, err := s.sourceOf(ctx, s.Before, covering)
 		if err == nil && chosen.isEmpty() {
-			chosen, err = s.sourceBehindHole(ctx, s.Before)
+			chosen, err = s.sourceBehindHole(ctx, j, s.Before)
 		}
 		if err != nil {
 			return err
@@ -251,7 +262,10 @@ func (s *search) choose(ctx context.Context) error {
 			break
 		}
 		if chosen.Last != s.Before {
-			s.Holes = append(s.Holes, s.holeBetween(chosen.Last, s.Before))
+			s.Holes = append(s.Holes, s.holeBetween(j, chosen.Last, s.Before))
+		}
+		if chosen.list != nil {
+			j.vouch(chosen.list.history())
 		}
 		s.sources, s.Before = append(s.sources, chosen), chosen.Previous
 	}
@@ -286,22 +300,17 @@ func (s *search) sourceOf(ctx context.Context, last posting.Cursor, covering []s
 	return best, nil
 }
 
-// sourceBehindHole gives the latest source of any postings before one that is missing. It is empty if there is none.
-func (s *search) sourceBehindHole(ctx context.Context, missing posting.Cursor) (best source, err error) {
-	forks := map[uint64]uint64{} // by era: the first number that it has used again
-	for _, list := range s.lists {
-		forks[list.position().Era] = list.At.LastFork
-	}
+// sourceBehindHole gives the source that comes closest to a posting that is missing, cut so that it has none that was given up. It is empty if there is none.
+func (s *search) sourceBehindHole(ctx context.Context, j *judge, missing posting.Cursor) (best source, err error) {
 	var bestEnd uint64
+	var bestIsProven bool
 	for _, c := range s.found {
-		end := uint64(math.MaxUint64)
-		for era, fork := range forks {
-			if era > c.of.Era && fork != 0 {
-				end = min(end, fork-1)
-			}
+		if c.Last.Number < bestEnd || c.Previous.Number >= missing.Number || c.FirstTime > missing.Time {
+			continue
 		}
-		if end = min(end, c.Last.Number); c.Previous.Number < end && end < missing.Number && c.FirstTime <= missing.Time && c.Last.Compare(best.Last) > 0 {
-			best, bestEnd = c, end
+		end, proven := s.trueUpTo(j, c)
+		if end = min(end, c.Last.Number); c.Previous.Number < end && end < missing.Number && (end > bestEnd || end == bestEnd && proven && !bestIsProven) {
+			best, bestEnd, bestIsProven = c, end, proven
 		}
 	}
 	if bestEnd < best.Last.Number && s.PostingsOptions.Read {
@@ -309,16 +318,19 @@ func (s *search) sourceBehindHole(ctx context.Context, missing posting.Cursor) (
 	} else if bestEnd < best.Last.Number {
 		best.Last = posting.Cursor{Time: best.FirstTime, Number: bestEnd}
 	}
+	if !bestIsProven && s.Unproven.Number == 0 {
+		s.Unproven = best.Last
+	}
 	return best, s.note(err)
 }
 
 // holeBetween has the postings after one, up to and including another. A snapshot that ends with the first shows until when no other
-// was made, unless the clocks were then set back. Without that, no period could include the postings just before a hole.
-func (s *search) holeBetween(kept, missing posting.Cursor) Hole {
+// can have been made. Its own time would not do, since the clocks may have been set back afterwards.
+func (s *search) holeBetween(j *judge, kept, missing posting.Cursor) Hole {
 	h := Hole{First: kept.Number + 1, Last: missing.Number, From: kept.Time, Through: missing.Time}
 	for _, list := range s.lists {
-		if at := list.position(); at.Cursor == kept && uint64(at.Millis) <= missing.Time {
-			h.From = max(h.From, uint64(at.Millis))
+		if at := list.At; at.LastPosting() == kept && at.ClosedUntil() <= missing.Time && !j.rulesOut(positionOf(at)) {
+			h.From = max(h.From, at.ClosedUntil())
 		}
 	}
 	return h

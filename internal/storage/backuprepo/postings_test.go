@@ -133,6 +133,7 @@ func (w *world) catalogPieces() []piece {
 
 func TestAPeriodIsRefusedIfItHasAHole(t *testing.T) {
 	w, snapshots := newArchive(t, 30)
+	w.now = w.now.Add(2 * time.Minute) // for so long that no later posting can have the time of the last
 	w.run()
 	w.archive(w.archived)
 	w.snapshot(DraftOptions{}) // in an idle moment

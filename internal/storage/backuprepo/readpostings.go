@@ -158,6 +158,9 @@ func (p *Postings) Read(ctx context.Context, first, last uint64, visit func(*pos
 	if err := p.CheckFormat(); err != nil || first > last {
 		return err
 	}
+	if err := p.CheckProven(first); err != nil {
+		return err
+	}
 	if first <= p.Before.Number || last > p.End.Number {
 		return fmt.Errorf("%s lacks some of the postings from %d to %d: it has those from %d to %d", p.repository, first, last, p.Before.Number+1, p.End.Number)
 	}
@@ -175,6 +178,18 @@ func (p *Postings) Read(ctx context.Context, first, last uint64, visit func(*pos
 		}
 		return errEnough
 	})
+}
+
+// UnprovenPostingsAdvice tells an operator what is wrong with unproven postings, and how to decide.
+const UnprovenPostingsAdvice = "Nothing in the repository shows that no forced recovery, and no return to old disks, has given them up. " +
+	"A new snapshot from `holdout backup` usually does. If the cluster is gone, and you know that it kept them, give --unproven"
+
+// CheckProven fails if a posting, or a later one, may have been given up.
+func (p *Postings) CheckProven(first uint64) error {
+	if max(first, 1) <= p.Unproven.Number && !p.readsAll {
+		return fmt.Errorf("the postings up to %v in %s are unproven. %s", p.Unproven, p.repository, UnprovenPostingsAdvice)
+	}
+	return nil
 }
 
 // CheckFormat fails for a repository whose cluster has yet to reach format.Fifth.
@@ -219,6 +234,8 @@ func (p *Postings) Period(ctx context.Context, from, until time.Time) (first, la
 	switch {
 	case err != nil:
 		return 0, 0, err
+	case start <= p.Unproven.Time && p.CheckProven(1) != nil:
+		return 0, 0, p.CheckProven(1)
 	case end > p.closedUntil:
 		return 0, 0, fmt.Errorf("%s may lack postings from %s on. End the period by then, or leave out --until for all that it has", r, timeOf(p.closedUntil))
 	case start != 0 && start <= p.Before.Time:
