@@ -46,8 +46,8 @@ func load(path string, unlessStated format.Version) (*Cluster, error) {
 func Parse(text []byte) (*Cluster, error) { return parse(text, format.First) }
 
 func parse(text []byte, unlessStated format.Version) (*Cluster, error) {
-	f := file{Settings: DefaultSettings().text()}
-	f.Format, f.Settings.IDRetention = unlessStated, ""
+	f := file{Settings: unstatedSettings()}
+	f.Format = unlessStated
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f)
 	if err := cmp.Or(format.Check(f.Format), withLines(err)); err != nil { // a later format may have fields of its own
 		return nil, err

@@ -35,7 +35,11 @@ func (x *Executor) RaiseRetention(setting time.Duration) {
 
 // LowerRetention makes the retention at most that of a setting, but never less
 // than the executor's own. Ids that are older than that are forgotten at once, and for good.
-func (x *Executor) LowerRetention(setting time.Duration) {
+// Before format.Fifth postings would go with them, so there it is never less than the setting for those either.
+func (x *Executor) LowerRetention(setting, forPostings time.Duration) {
+	if x.format < format.Fifth {
+		setting = max(setting, forPostings)
+	}
 	x.retention = min(x.retention, max(Retention(setting), x.ownRetention))
 	x.AddUptime(0)
 }

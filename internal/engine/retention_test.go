@@ -54,7 +54,7 @@ func TestAnIDIsKeptForTheRetentionInForceAndNeverComesBack(t *testing.T) {
 		settled[id] = w.last.Uptime
 		retention := time.Duration(1+dice.IntN(5)) * testRetention
 		w.x.RaiseRetention(retention)
-		w.x.LowerRetention(retention)
+		w.x.LowerRetention(retention, 0)
 		w.wait(time.Duration(dice.IntN(20)) * time.Hour)
 		for id, at := range settled {
 			forgotten[id] = forgotten[id] || time.Duration(w.last.Uptime-at) > retention

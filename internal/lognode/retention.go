@@ -11,14 +11,15 @@ import (
 	"holdout/internal/lognode/sequencer"
 )
 
-// retentions is id_retention and posting_retention, as a cluster file has them.
+// retentions is id_retention and posting_retention, as a process reports them: see cluster.RetentionSettings.
 type retentions struct{ ids, postings time.Duration }
 
 // retentionPoll collects those from the cluster files of the stores and gateways, during one term.
 //
 // Forgetting an id or a posting cannot be undone, so one outdated or mistyped file must not shorten the retention. And a gateway
 // lets a command wait for a part of its own setting, so the cluster must keep ids for at least that long.
-// The longest setting therefore counts, and the retention falls only once every one of them has been heard.
+// The longest setting therefore counts, and a retention falls only once every one of them has stated a shorter one.
+// A file that omits a setting keeps what is in force.
 type retentionPoll struct {
 	mu       sync.Mutex
 	settings map[cluster.Process]retentions
@@ -28,7 +29,7 @@ type retentionPoll struct {
 
 // hearRetention takes a process's setting.
 func (s *Server) hearRetention(from cluster.Process, setting retentions) {
-	if r := s.leadership.Load(); r != nil && setting.ids > 0 {
+	if r := s.leadership.Load(); r != nil && setting.ids != 0 {
 		r.retentions.hear(from, setting)
 	}
 }
@@ -55,12 +56,14 @@ func (p *retentionPoll) count(c *cluster.Cluster) sequencer.RetentionSettings {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.resultOf != c {
-		p.result, p.resultOf = sequencer.RetentionSettings{LongestForPostings: c.Settings.PostingRetention, Complete: true}, c
+		all := sequencer.RetentionSettings{LongestForPostings: c.Settings.PostingRetention, Complete: true, CompleteForPostings: c.Settings.PostingRetention > 0}
 		for _, process := range polled(c) {
-			setting, heard := p.settings[process]
-			p.result.Longest, p.result.Complete = max(p.result.Longest, setting.ids), p.result.Complete && heard
-			p.result.LongestForPostings = max(p.result.LongestForPostings, setting.postings)
+			setting := p.settings[process]
+			ids, stated := cluster.ReportedRetention(setting.ids)
+			all.Longest, all.Complete = max(all.Longest, ids), all.Complete && stated
+			all.LongestForPostings, all.CompleteForPostings = max(all.LongestForPostings, setting.postings), all.CompleteForPostings && setting.postings > 0
 		}
+		p.result, p.resultOf = all, c
 	}
 	return p.result
 }
@@ -76,11 +79,12 @@ func (r *leadership) describeRetentions(status *logapi.Status, c *cluster.Cluste
 		if setting.ids == 0 {
 			return
 		}
-		leftToCluster := !c.Settings.StatesRetention() && setting.ids == c.Settings.IDRetention
-		if !leftToCluster && engine.Retention(setting.ids) != inForce.ids {
-			status.IDRetention.Differing[process] = setting.ids.Seconds()
+		ids, _ := cluster.ReportedRetention(setting.ids)
+		leftToCluster := !c.Settings.StatesRetention() && ids == c.Settings.IDRetention
+		if !leftToCluster && engine.Retention(ids) != inForce.ids {
+			status.IDRetention.Differing[process] = ids.Seconds()
 		}
-		if postings := engine.Retention(max(setting.postings, inForce.ids)); postings != inForce.postings {
+		if postings := engine.Retention(max(setting.postings, inForce.ids)); setting.postings > 0 && postings != inForce.postings {
 			status.PostingRetention.Differing[process] = postings.Seconds()
 		}
 	}

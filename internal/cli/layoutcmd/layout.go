@@ -20,16 +20,17 @@ func LayoutCommand() *cobra.Command {
 		Use:   "layout",
 		Short: "Print the current layout as a cluster file",
 		Long: `Print the current layout as a cluster file, which a new machine needs for its
-first start. The settings are those of the file that was given. Machines that
-have run need no new file: they keep the layout in their folders. This fails if
-no log answers, since the file that was given may be old.`,
+first start. It has the retentions in force, and the leader's other settings and
+[backup]. Each line that differs from the file that was given is named on standard
+error. Machines that have run need no new file: they keep the layout in their
+folders. This fails if no log answers, since the file that was given may be old.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			client, err := target.Client()
 			if err != nil {
 				return err
 			}
-			current, err := reshape.Current(cmd.Context(), client)
+			current, err := reshape.CurrentFile(cmd.Context(), client, cmd.ErrOrStderr())
 			if err != nil {
 				return err
 			}

@@ -261,7 +261,7 @@ func randomHistory(w *world) {
 		case n < 343:
 			w.executor.RaiseRetention(time.Minute)
 		case n < 346:
-			w.executor.LowerRetention(0)
+			w.executor.LowerRetention(0, 0)
 		case n < 350 && scan != nil:
 			scan.Close()
 			scan, request, page = nil, nil, nil

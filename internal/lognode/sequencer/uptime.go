@@ -37,15 +37,18 @@ func (s *Sequencer) countUptime() {
 // RetentionSettings is what a leader has heard of id_retention and posting_retention.
 type RetentionSettings struct {
 	Longest, LongestForPostings time.Duration
-	Complete                    bool // every process that has a say has been heard
+	// Complete says that every process that has a say has stated id_retention, and CompleteForPostings says so of posting_retention.
+	Complete, CompleteForPostings bool
 }
 
 // adjustRetention raises the log's retention on the word of any process, and lowers it only on the word of all.
 func (s *Sequencer) adjustRetention() {
 	s.executor.RaiseRetention(s.now.Retention.Longest)
 	s.executor.RaisePostingRetention(s.now.Retention.LongestForPostings) // before a shorter id_retention can take postings along
-	if s.now.Retention.Complete {
+	if s.now.Retention.CompleteForPostings {
 		s.executor.LowerPostingRetention(s.now.Retention.LongestForPostings)
-		s.executor.LowerRetention(s.now.Retention.Longest)
+	}
+	if s.now.Retention.Complete {
+		s.executor.LowerRetention(s.now.Retention.Longest, s.now.Retention.LongestForPostings)
 	}
 }

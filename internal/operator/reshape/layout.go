@@ -30,8 +30,9 @@ const (
 	laterTimeout = 100 * time.Millisecond
 )
 
-// HandleLayout has a process give its encoded layout to a caller whose own is older.
+// HandleLayout has a process give its encoded layout to a caller whose own is older, and its settings.
 func HandleLayout(mux *http.ServeMux, live *cluster.Live) {
+	handleSettings(mux, live)
 	mux.HandleFunc("GET "+layoutPath, func(w http.ResponseWriter, r *http.Request) {
 		var encoded []byte
 		known, _ := strconv.ParseUint(r.FormValue("known"), 10, 64)
