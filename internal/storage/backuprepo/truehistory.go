@@ -1,9 +1,11 @@
 package backuprepo
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
+	"sort"
 
 	"holdout/internal/engine/logentry"
 	"holdout/internal/logpos"
@@ -127,33 +129,41 @@ func (s *search) judgeEnd(ctx context.Context, top chain) error {
 	if latest == top.reach {
 		return nil
 	}
-	var first, last Segment
+	var later []Segment
 	err = persist(ctx, func() error {
-		first = Segment{}
+		later = nil
 		return s.repository.Segments(ctx, slices.MaxFunc([]Position{top.reach, {Era: latest.Era}}, Position.Compare), func(segment Segment) bool {
-			if last = segment; first.Site == "" {
-				first = segment
-			}
+			later = append(later, segment)
 			return true
 		})
 	})
-	if err != nil || latest.Era == top.reach.Era && last.Mark == mark { // one leader has made both sides of the gap
+	if err != nil || latest.Era == top.reach.Era && len(later) > 0 && later[len(later)-1].Mark == mark { // one leader has made both sides of the gap
 		return err
 	}
 	s.newest, s.doubtedEnd = logpos.History{}, s.End
-	if latest.Era == top.reach.Era || first.Site == "" || first.Last.Era != last.Last.Era || !s.PostingsOptions.Read {
+	if latest.Era == top.reach.Era || !s.PostingsOptions.Read {
 		return nil
 	}
-	return s.note(s.endBefore(ctx, first))
+	return s.note(s.endAtFork(ctx, later))
 }
 
-// endBefore ends the postings where the archive of a later era begins, which is usually at its fork.
-func (s *search) endBefore(ctx context.Context, first Segment) error {
-	run, err := s.repository.readSegment(ctx, first)
-	if err != nil {
+// endAtFork ends the postings before the first archived entry of the last era, if there is any. An era's archive also has the entries before it that its log had.
+func (s *search) endAtFork(ctx context.Context, later []Segment) (err error) {
+	var first Segment
+	var run Run
+	isOfEra := func(e Entry) bool { return len(e.Data) > 0 && e.Term.Era() == later[len(later)-1].Last.Era }
+	sort.Search(len(later), func(i int) bool {
+		read, failure := s.repository.readSegment(ctx, later[i])
+		reaches := slices.ContainsFunc(read.Entries, isOfEra)
+		if err = cmp.Or(err, failure); reaches {
+			first, run = later[i], read
+		}
+		return reaches
+	})
+	i := slices.IndexFunc(run.Entries, isOfEra)
+	if err != nil || i < 0 {
 		return err
 	}
-	i := slices.IndexFunc(run.Entries, func(e Entry) bool { return len(e.Data) > 0 }) // the last one has
 	e, err := logentry.DecodeExplicit(run.Entries[i].Data)
 	if err != nil {
 		return s.repository.blame(first.name(), err)
@@ -163,7 +173,13 @@ func (s *search) endBefore(ctx context.Context, first Segment) error {
 		h := new(posting.Decoder).Reset(blocks[0])
 		s.End = posting.Cursor{Time: h.PreviousTime, Number: h.First - 1}
 	}
-	s.newest, s.doubtedEnd = logpos.History{End: run.After}, posting.Cursor{}
+	kept := run.After
+	for _, entry := range run.Entries[:i] {
+		if entry.Term.Era() < first.Last.Era {
+			kept = entry.Position
+		}
+	}
+	s.newest, s.doubtedEnd = logpos.History{End: kept}, posting.Cursor{}
 	s.forks[first.Last.Era], s.closedUntil = e.LastFork, s.End.Time
 	return nil
 }

@@ -34,7 +34,15 @@ func TestPostingsThatARecoveryGaveUpAreNotReadBeforeItsFirstSnapshot(t *testing.
 		}
 		w.Elect(logpos.Term(logpos.FirstEra * logpos.EraTerms))
 		w.churn(20)
-		w.archive(fork.Index)
+		if snapshotOfLost {
+			w.archive(fork.Index)
+		} else { // as an archiver does whose log reaches back before the fork
+			early := w.runAfter(1)
+			early.Entries = early.Entries[:10]
+			_, err := w.writer(w.bucket).WriteSegment(t.Context(), w.Term.Era(), "ash", true, early)
+			must(t, err)
+			w.archive(11)
+		}
 
 		p := w.postings()
 		must(t, w.tryPostings(p, 1, fork.Postings))
