@@ -193,21 +193,3 @@ func Check(block []byte) (Header, error) {
 	}
 	return h, d.Err()
 }
-
-// CommandOf gives a block with only the postings of the command that made one of a sound block's postings.
-func CommandOf(block []byte, number uint64) []byte {
-	var d Decoder
-	h := d.Reset(block)
-	first := h.First
-	for d.Next() && d.Posting.Cursor.Number <= number {
-		if d.Posting.StartsCommand {
-			first = d.Posting.Cursor.Number
-		}
-	}
-	var e Encoder
-	d.Reset(block)
-	for more := d.SkipTo(first); more; more = d.Next() && !d.Posting.StartsCommand {
-		e.Add(&d.Posting)
-	}
-	return e.Block()
-}

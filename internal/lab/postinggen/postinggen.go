@@ -38,6 +38,8 @@ type History struct {
 	References int
 	// OnlyReference, unless nil, is that of every command that has no other.
 	OnlyReference []byte
+	// Multi gives each entry one block, as if its commands were those of a MULTI.
+	Multi bool
 
 	random  *rand.Rand
 	encoder posting.Encoder
@@ -90,7 +92,7 @@ func (h *History) Blocks(commands, legs int) (blocks [][]byte) {
 			t.Postings++
 			h.add(posting.Posting{Cursor: posting.Cursor{Time: t.PostingTime, Number: t.Postings}, Command: posting.Command{ID: id, Ref: ref}, StartsCommand: leg == 0})
 		}
-		if h.encoder.Size() >= posting.BlockBytes || i == commands-1 {
+		if h.encoder.Size() >= posting.BlockBytes && !h.Multi || i == commands-1 {
 			blocks = append(blocks, h.encoder.Finish())
 		}
 	}

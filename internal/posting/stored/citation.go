@@ -36,16 +36,31 @@ type Citation struct {
 	Command []byte        // a block with the command's postings and no others
 }
 
-// Cite answers the key of a citation, at a position whose last posting is newest. The block has the posting, or is zero if that is not kept.
-func Cite(key []byte, b Block, newest uint64) (value []byte) {
+// A Citer answers the citations of one block, in the order of their numbers.
+type Citer struct {
+	block    Block
+	commands posting.Commands
+}
+
+// Reset starts on a block, which is zero for postings that are not kept. It must not change while it is cited.
+func (c *Citer) Reset(b Block) {
+	c.block = b
+	c.commands.Reset(b.Data)
+}
+
+// Has reports whether the block has a posting.
+func (c *Citer) Has(number uint64) bool { return c.block.First <= number && number < c.block.End }
+
+// Cite answers the key of a citation, at a position whose last posting is newest.
+func (c *Citer) Cite(key []byte, newest uint64) (value []byte) {
 	number, mostBytes, _ := ParseCitationKey(key)
 	if number > newest {
 		return codec.AppendUint([]byte{0}, newest)
-	} else if b.Data == nil {
+	} else if c.block.Data == nil {
 		return nil
 	}
-	command := posting.CommandOf(b.Data, number)
-	value = codec.AppendUint(codec.AppendUint(nil, uint64(b.Lapses/time.Second)), len(command))
+	command := c.commands.Of(number)
+	value = codec.AppendUint(codec.AppendUint(nil, uint64(c.block.Lapses/time.Second)), len(command))
 	if len(command) <= int(mostBytes) {
 		value = append(value, command...)
 	}

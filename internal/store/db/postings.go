@@ -1,6 +1,7 @@
 package db
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,26 +31,31 @@ func isBlockQuery(key []byte) bool {
 	return isBlock || isCitation
 }
 
-func (m blockMiss) answer(r *postings.Reader) ([]byte, error) {
+func (m blockMiss) answer(r *postings.Reader) (value []byte, readBytes int, err error) {
 	if number, isBlock := posting.ParseKey(m.key); isBlock {
-		return r.Block(number)
+		value, err = r.Block(number)
+		return value, len(value), err
 	}
 	return r.Cite(m.key)
 }
 
 // findBlocks fills in the blocks that are kept. It stops once fits, which is told the size of each, returns false.
-func (v *View) findBlocks(misses []blockMiss, values [][]byte, fits func(bytes int) bool, onward func() error) error {
-	reader := v.postings()
-	for i, m := range misses {
-		if i%ReadsPerStep == ReadsPerStep-1 {
+// A step is counted by what was read, since a short citation can lie in a block of megabytes.
+func (v *View) findBlocks(misses []blockMiss, values [][]byte, fits func(size int) bool, onward func() error) error {
+	slices.SortFunc(misses, func(a, b blockMiss) int { return bytes.Compare(a.key, b.key) }) // and so by number
+	reader, reads := v.postings(), 0
+	for _, m := range misses {
+		if reads >= ReadsPerStep {
 			if err := onward(); err != nil {
 				return err
 			}
+			reads = 0
 		}
-		block, err := m.answer(reader)
-		if values[m.slot] = block; err != nil || !fits(len(block)) {
+		value, readBytes, err := m.answer(reader)
+		if values[m.slot] = value; err != nil || !fits(len(value)) {
 			return v.DB.Check(err)
 		}
+		reads += 1 + readBytes/bytesPerRead
 	}
 	return nil
 }

@@ -25,6 +25,7 @@ type Reader struct {
 	buffer   []byte
 	decoder  posting.Decoder
 	encoder  *posting.Encoder
+	citer    *stored.Citer
 }
 
 // Reader joins the snapshot with the later records. It is valid until the snapshot is closed.
@@ -84,13 +85,23 @@ func (r *Reader) Block(number uint64) (data []byte, err error) {
 	return data, err
 }
 
-// Cite answers the key of a stored.Citation.
-func (r *Reader) Cite(key []byte) (value []byte, err error) {
-	number, _, _ := stored.ParseCitationKey(key)
-	if value = stored.Cite(key, stored.Block{}, r.last); number <= r.last {
-		err = r.blocks(number, number+1, func(b stored.Block) bool { value = stored.Cite(key, b, r.last); return true })
+// Cite answers the key of a stored.Citation, and tells how many bytes of blocks it had to read for that.
+// The numbers must not fall from one call to the next. A block is then read and decoded once for all who cite it.
+func (r *Reader) Cite(key []byte) (value []byte, readBytes int, err error) {
+	if r.citer == nil {
+		r.citer = new(stored.Citer)
 	}
-	return value, err
+	if number, _, _ := stored.ParseCitationKey(key); number <= r.last && !r.citer.Has(number) {
+		var block stored.Block
+		err = r.blocks(number, number+1, func(b stored.Block) bool {
+			block = b
+			block.Data = bytes.Clone(b.Data)
+			return true
+		})
+		r.citer.Reset(block)
+		readBytes = len(block.Data)
+	}
+	return r.citer.Cite(key, r.last), readBytes, err
 }
 
 // largeBlockBytes is the size above which a block is not sent whole for a part of its postings.
