@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"encoding/hex"
+	"regexp"
 	"strings"
 )
 
@@ -10,12 +11,13 @@ const blanks = " \t\r\v\f"
 
 const errQuotes = ProtocolError("unbalanced quotes in request")
 
+// httpLine matches the first line of an HTTP request with any method, or its Host header. A web page, or a service that
+// fetches a given URL, can send one to a gateway, and its body must not run as commands.
+var httpLine = regexp.MustCompile(`^(\S+ (/|\*|\w+://)\S* HTTP/\d(\.\d)?$|(?i:host:))`)
+
 // inline splits a line as typed into telnet: words, "with escapes\n" or 'as they are'.
 func (r *Reader) inline(line []byte) error {
-	// A web page can make a browser post to a gateway. The body must not run as commands.
-	// Our own POST ends with an amount, and never with a version of HTTP.
-	lastWord := line[bytes.LastIndexByte(line, ' ')+1:]
-	if bytes.HasPrefix(line, []byte("POST ")) && bytes.HasPrefix(lastWord, []byte("HTTP/")) || bytes.HasPrefix(line, []byte("Host:")) {
+	if httpLine.Match(line) {
 		return ProtocolError("this port speaks the Redis protocol, not HTTP")
 	}
 	var refusal error
