@@ -115,7 +115,7 @@ func TestRESENDATDatesPostingsDeadlinesAndSums(t *testing.T) {
 }
 
 func TestAMistakeInRESENDATDiscardsItsMULTI(t *testing.T) {
-	for _, line := range []string{"RESEND AT", "RESEND AT 0", "RESEND AT -1", "RESEND AT 1.5", "RESEND ON 5", "RESEND AT 5 6"} {
+	for _, line := range []string{"RESEND AT", "RESEND AT 0", "RESEND AT -1", "RESEND AT 1.5", "RESEND AT 1772366400", "RESEND ON 5", "RESEND AT 5 6"} {
 		if _, err := Parse(words(line)); err == nil {
 			t.Errorf("%s is queued", line)
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"holdout/internal/engine/ledgerrow"
+	"holdout/internal/posting"
 )
 
 // IMPORT is how `holdout import` sends one row of its file:
@@ -13,7 +14,7 @@ import (
 //
 // The time is in Unix milliseconds, or 0 for the present. The row's names are the command's keys, and its other cells the values.
 
-var errBadResend = errors.New("ERR RESEND takes nothing, or AT and a time in Unix milliseconds")
+var errBadResend = errors.New("ERR RESEND takes nothing, or AT and a time in Unix milliseconds, from the year 2000 on")
 
 // parseResend gives an error and no Constant for a mistake. That discards the MULTI, which would otherwise run as an ordinary one.
 func parseResend(args [][]byte) (Command, error) {
@@ -23,11 +24,11 @@ func parseResend(args [][]byte) (Command, error) {
 	if len(args) != 2 {
 		return Command{}, WrongArity("resend")
 	}
-	at, ok := parseAmount(args[1])
+	at, ok := posting.ParseMillis(string(args[1]))
 	if !ok || !IsWord(args[0], "at") {
 		return Command{}, errBadResend
 	}
-	return Draft{Code: OpResend, Numbers: []int64{at}}.Checked()
+	return Draft{Code: OpResend, Numbers: []int64{int64(at)}}.Checked()
 }
 
 // ResendsAt is the time of a transaction that begins with RESEND, or zero if that has no AT.

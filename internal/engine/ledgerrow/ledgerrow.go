@@ -65,7 +65,7 @@ func ParseAccount(cells [][]byte) (Account, error) {
 func ParseHold(cells [][]byte) (Hold, error) {
 	r := reader{cells: cells, columns: HoldColumns[:]}
 	h := Hold{ID: r.next(), From: r.next(), To: r.next(), Amount: r.number(1, 0), Held: r.number(1, 0)}
-	h.Captured, h.Paid, h.Deadline = r.number(0, 0), r.number(0, 0), r.number(0, 0)
+	h.Captured, h.Paid, h.Deadline = r.number(0, 0), r.number(0, 0), r.moment()
 	h.Memo, h.Ref, h.Day = r.text(posting.MaxMemoBytes), r.text(posting.MaxRefBytes), r.day()
 	if h.Amount == 0 {
 		h.Amount = h.Held
@@ -148,6 +148,19 @@ func parseInteger(text []byte) (n int64, ok bool) {
 		n = 10*n + int64(c-'0')
 	}
 	return n, true
+}
+
+// moment is zero for none. One in seconds would be in 1970, and its hold would be released as soon as the import ended.
+func (r *reader) moment() int64 {
+	cell := r.next()
+	if len(cell) == 0 || string(cell) == "0" {
+		return 0
+	}
+	millis, ok := posting.ParseMillis(string(cell))
+	if !ok {
+		r.fail(cell, "a time in Unix milliseconds, from the year 2000 on")
+	}
+	return int64(millis)
 }
 
 func (r *reader) limit() posting.Limit { return posting.LimitOf(r.number(0, -1)) }

@@ -16,7 +16,7 @@ func TestAPaymentAfterAnImportWaitsForTheHoldsThatCameOverdue(t *testing.T) {
 		s := r.register()
 		s.do("IMPORT ACCOUNT 0 alice USD 0 100", "IMPORT ACCOUNT 0 bob USD")
 		s.pass(time.Second)
-		s.send(s.batch("IMPORT HOLD 0 100 h alice bob 100 100 0 0 1000"))
+		s.send(s.batch("IMPORT HOLD 0 100 h alice bob 100 100 0 0 1000000000000"))
 		s.fetch()
 		s.release() // the stores do not apply it yet
 		s.seq.executor.ResumeExpiry()

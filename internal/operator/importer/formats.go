@@ -256,10 +256,13 @@ func textOfValue(v parquet.Value, field parquet.Field) (string, error) {
 	_, isDecimal := logical.(*parquetformat.DecimalType)
 	_, isDate := logical.(*parquetformat.DateType)
 	const exactFloats = 1 << 53
+	isSigned := logical == nil || integer != nil && integer.IsSigned
 	switch kind := v.Kind(); {
 	case kind == parquet.ByteArray && !isDecimal:
 		return string(v.ByteArray()), nil
-	case (kind == parquet.Int32 || kind == parquet.Int64) && (logical == nil || integer != nil && integer.IsSigned):
+	case kind == parquet.Int32 && isSigned: // Int64 would not extend the sign of one from a dictionary
+		return strconv.FormatInt(int64(v.Int32()), 10), nil
+	case kind == parquet.Int64 && isSigned:
 		return strconv.FormatInt(v.Int64(), 10), nil
 	case isDate:
 		return time.Unix(0, 0).UTC().AddDate(0, 0, int(v.Int32())).Format(time.DateOnly), nil

@@ -111,6 +111,23 @@ func TestOtherProgramsJSONAndParquetGiveTheSameRows(t *testing.T) {
 	}
 }
 
+func TestADebtInAParquetColumnOf32BitsKeepsItsSign(t *testing.T) {
+	type row struct {
+		Kind      string `parquet:"kind"`
+		Account   string `parquet:"account"`
+		Available int32  `parquet:"available,dict"`
+		Floor     *int32 `parquet:"floor,dict"`
+	}
+	var file bytes.Buffer
+	if err := parquet.Write(&file, []row{{"account", "bob", -100, new(int32(-500))}}); err != nil {
+		t.Fatal(err)
+	}
+	want, _ := check(t, export.CSV, "kind,account,available,floor\naccount,bob,-100,-500\n")
+	if rows, err := check(t, export.Parquet, file.String()); err != nil || len(rows) != 1 || !slices.Equal(rows, want) {
+		t.Errorf("got %q, %v; want %q", rows, err, want)
+	}
+}
+
 func TestABadFileIsRefusedWithItsLineAndTheCause(t *testing.T) {
 	changed := func(old, new string) string { return strings.Replace(clean, old, new, 1) }
 	one := func(column, value string) string {
@@ -147,6 +164,7 @@ func TestABadFileIsRefusedWithItsLineAndTheCause(t *testing.T) {
 		{changed("kind", "type"), "no line names the columns"},
 		{"account,first,USD,1,,,,,\n" + clean, "line 1: \"account,first,USD,1,,,,,\" could be a row, but is above the header"},
 		{one("day", "1/15/2027"), `line 2: day is "1/15/2027", but must be a date`},
+		{"kind,id,from,to,held,deadline\nhold,h,a,b,1,1800000000\n", `line 2: deadline is "1800000000", but must be a time in Unix milliseconds`},
 		{one("zone", "5:30"), `line 2: zone is "5:30"`},
 		{one("state", "blocked"), `line 2: state is "blocked"`},
 		{one("ceiling", "-1"), `line 2: ceiling is "-1", but must be at least 0`},
