@@ -17,7 +17,7 @@ import (
 )
 
 // One file has all waiting entries, and is replaced as a whole. So any number of changes share one sync, and no crash can tear it.
-// It has a checksum, the roster and the entries.
+// It has a checksum, the roster, the day's changes of it, and the entries.
 
 const (
 	// File is the name of that file in a process's folder. One that cannot be read gets damagedSuffix.
@@ -104,7 +104,7 @@ func (r *Recorder) save(files vfs.FS, path string) {
 	if d.saving || !d.stale && d.failure == nil { // a save of an earlier Run may still hang
 		return
 	}
-	content := r.users.append(make([]byte, crc32.Size))
+	content := r.changes.append(r.users.append(make([]byte, crc32.Size)))
 	for _, p := range r.entries {
 		content = p.Append(content)
 	}
@@ -122,15 +122,15 @@ func (r *Recorder) load(files vfs.FS, path string) {
 	if r.disk.loaded {
 		return
 	}
-	users, entries, err := readFile(files, path)
+	saved, err := readFile(files, path)
 	if err != nil {
 		_ = files.Rename(path, path+damagedSuffix) // if this fails, so does the next save, which says why
 		err = fmt.Errorf("entries may have been lost, since %s could not be read at the start: %w", path, err)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.disk.loaded, r.disk.damage, r.users = true, err, users
-	for _, e := range entries {
+	r.disk.loaded, r.disk.damage, r.users, r.changes = true, err, saved.users, saved.changes
+	for _, e := range saved.entries {
 		if p := r.entries[e.ID]; p != nil {
 			p.Entry = e.Merge(p.Entry)
 		} else {
@@ -139,21 +139,28 @@ func (r *Recorder) load(files vfs.FS, path string) {
 	}
 }
 
-func readFile(files vfs.FS, path string) (roster, []trail.Entry, error) {
+// savedState is what the file has.
+type savedState struct {
+	users   roster
+	changes daysChanges
+	entries []trail.Entry
+}
+
+func readFile(files vfs.FS, path string) (savedState, error) {
 	content, err := datadir.ReadFileOn(files, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, nil
+		return savedState{}, nil
 	} else if err != nil {
-		return nil, nil, err
+		return savedState{}, err
 	}
 	if len(content) < crc32.Size || binary.BigEndian.Uint32(content) != crc32.ChecksumIEEE(content[crc32.Size:]) {
-		return nil, nil, errors.New("its checksum is wrong")
+		return savedState{}, errors.New("its checksum is wrong")
 	}
 	in := codec.NewReader(content[crc32.Size:])
-	users := readRoster(in)
-	entries, err := trail.Decode(in.Rest())
+	saved := savedState{users: readRoster(in), changes: readDaysChanges(in)}
+	saved.entries, err = trail.Decode(in.Rest())
 	if err = errors.Join(in.Err(), err); err != nil {
-		return nil, nil, err
+		return savedState{}, err
 	}
-	return users, entries, nil
+	return saved, nil
 }

@@ -40,6 +40,7 @@ type Recorder struct {
 	mu      sync.Mutex
 	entries map[trail.ID]*pending
 	users   roster
+	changes daysChanges
 	minute  minute
 	disk    disk
 	failure error // of the last attempt to forward
@@ -55,7 +56,8 @@ type minute struct {
 	ends     time.Duration
 	refusals map[trail.ID]bool
 	actions  map[string]int // by user
-	excess   trail.ID       // of the entry that counts the other refusals
+	excess   trail.ID       // of the entry that counts the latest of the other refusals
+	inExcess int            // how many that has
 	counted  int
 }
 
@@ -158,14 +160,21 @@ func (r *Recorder) Refused(e trail.Entry) Saved {
 	return nothingToSave
 }
 
-// count adds one to the minute's entry of refusals, which is held back until the minute ends. The next tick saves it.
+// count adds one to the entry of refusals that is still held back, or begins one. The next tick saves it.
+// While nothing can be forwarded, one entry serves for the whole minute, so that a flood does not swell the backlog.
 func (r *Recorder) count(m *minute) {
-	if m.counted++; m.counted == 1 {
-		m.excess = newID()
-		r.put(trail.Entry{ID: m.excess, Address: r.self, Action: "refusals", Outcome: trail.OK}, 0)
-	}
+	m.counted++
 	p := r.entries[m.excess]
-	p.Arguments, p.heldUntil, r.disk.stale = strconv.Itoa(m.counted), m.ends, true
+	if p == nil || p.heldUntil <= r.now() {
+		m.excess, m.inExcess = newID(), 0
+		r.put(trail.Entry{ID: m.excess, Address: r.self, Action: "refusals", Outcome: trail.OK}, 0)
+		p = r.entries[m.excess]
+		if p.heldUntil = r.now() + silence; r.failure != nil {
+			p.heldUntil = m.ends
+		}
+	}
+	m.inExcess++
+	p.Arguments, r.disk.stale = strconv.Itoa(m.inExcess), true
 }
 
 func (r *Recorder) thisMinute() *minute {

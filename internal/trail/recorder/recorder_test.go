@@ -53,11 +53,15 @@ func (r *rig) setUsers(list *users.List, name string, role users.Role) *users.Li
 	if err != nil {
 		r.t.Fatal(err)
 	}
+	r.file(next)
+	return next
+}
+
+func (r *rig) file(list *users.List) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	close(r.refiled)
-	r.users, r.refiled = next, make(chan struct{})
-	return next
+	r.users, r.refiled = list, make(chan struct{})
 }
 
 func (r *rig) filedUsers() (*users.List, <-chan struct{}) {
@@ -149,7 +153,7 @@ func TestAnEntryIsSyncedBeforeItsActionAndForwardedAfterIt(t *testing.T) {
 		r.Report(report("recover", trail.Unknown))
 		r.expect(silence+time.Second, "recover() ok", "search() ok", "vouch() refused")
 		r.losePower()
-		if _, left, err := readFile(r.disk, "/"+File); len(left) > 0 || err != nil {
+		if left, err := readFile(r.disk, "/"+File); len(left.entries) > 0 || err != nil {
 			t.Errorf("the file has %v, %v", left, err)
 		}
 	})
@@ -220,16 +224,17 @@ func TestRefusalsBeyondAHundredAMinuteAreCounted(t *testing.T) {
 			r.Refused(trail.Entry{ID: trail.ID{1}, Action: "auth", Outcome: "WRONGPASS"}) // a tool that tries again
 		}
 		refuse(199)
-		r.expect(59*time.Second, recorded(100)...)
+		r.expect(5*time.Second, recorded(100, "refusals(100) ok")...)
+		time.Sleep(54 * time.Second)
 		if refuse(5); r.Status().Counted != 105 {
 			t.Errorf("the status is %+v", r.Status())
 		}
-		r.expect(2*time.Second, recorded(100, "refusals(105) ok")...)
+		r.expect(5*time.Second, recorded(100, "refusals(100) ok", "refusals(5) ok")...)
 		refuse(107)
 		time.Sleep(2 * saveEvery)
 		r.losePower()
 		r.start()
-		r.expect(time.Second, recorded(200, "refusals(105) ok", "refusals(7) ok")...)
+		r.expect(time.Second, recorded(200, "refusals(100) ok", "refusals(5) ok", "refusals(7) ok")...)
 	})
 }
 
@@ -268,5 +273,40 @@ func TestANewFileOfUsersIsRecordedThoughItCameWhileTheProcessWasDown(t *testing.
 		r.setUsers(second.Without("ada"), "bob", users.Admin)
 		r.start()
 		r.expect(time.Second, "users(added bob (payments)) ok", "users(changed bob (admin), removed ada) ok")
+	})
+}
+
+func TestAChangeOfUsersIsRecordedEachTimeThatItComes(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const added, removed = "users(added bob (admin)) ok", "users(removed bob) ok"
+		first := r.users
+		second := r.setUsers(first, "bob", users.Admin)
+		r.expect(time.Second, added)
+		r.file(first)
+		r.expect(time.Second, added, removed)
+		r.losePower()
+		r.file(second)
+		r.start()
+		r.expect(time.Second, added, added, removed)
+	})
+}
+
+func TestNoChangeOfUsersIsCutOffBehindOthers(t *testing.T) {
+	withRig(t, func(r *rig) {
+		list := r.users.Without("ada")
+		for i := range 100 {
+			list, _ = list.With(users.Login{Name: fmt.Sprint("user-", i), Secret: "a secret"}, users.Payments)
+		}
+		r.file(list)
+		time.Sleep(time.Second)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		var all string
+		for _, e := range r.kept {
+			all += e.Arguments
+		}
+		if strings.Count(all, " (payments)") != 100 || !strings.Contains(all, "removed ada") {
+			t.Errorf("the trail has %s", all)
+		}
 	})
 }

@@ -46,7 +46,8 @@ func (r *Recorder) watchUsers(ctx context.Context, filed func() (*users.List, <-
 	}
 }
 
-// noteUsers records a file whose users differ from those of the last. All processes that see the same change on the same day make the same entry.
+// noteUsers records a file whose users differ from those of the last. All processes that see the same change for the
+// same time on the same day make the same entries. A change can come again, if an older file was put back in between.
 func (r *Recorder) noteUsers(list *users.List) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -55,13 +56,68 @@ func (r *Recorder) noteUsers(list *users.List) {
 		return
 	}
 	if r.users = after; len(before) > 0 {
-		id := trail.IDOf(string(before.append(nil)), string(after.append(nil)), fmt.Sprint(list.Serial()), r.clock.Wall().UTC().Format(time.DateOnly))
-		r.put(trail.Entry{ID: id, Address: r.self, Action: "users", Arguments: changesBetween(before, after), Outcome: trail.OK}, 0)
+		day := r.clock.Wall().UTC().Format(time.DateOnly)
+		change := trail.IDOf(string(before.append(nil)), string(after.append(nil)), fmt.Sprint(list.Serial()), day)
+		earlier := r.changes.count(day, change)
+		for i, text := range inEntries(changesBetween(before, after)) {
+			id := trail.IDOf(string(change[:]), fmt.Sprint(earlier), fmt.Sprint(i))
+			r.put(trail.Entry{ID: id, Address: r.self, Action: "users", Arguments: text, Outcome: trail.OK}, 0)
+		}
 	}
 	r.changed()
 }
 
-func changesBetween(before, after roster) string {
+// daysChanges are the changes of users that a process has seen on one day.
+type daysChanges struct {
+	day  string
+	seen []trail.ID
+}
+
+// count notes a change, and tells how often it came before.
+func (d *daysChanges) count(day string, change trail.ID) (earlier int) {
+	if d.day != day {
+		*d = daysChanges{day: day}
+	}
+	for _, id := range d.seen {
+		if id == change {
+			earlier++
+		}
+	}
+	d.seen = append(d.seen, change)
+	return earlier
+}
+
+func (d daysChanges) append(b []byte) []byte {
+	b = codec.AppendUint(codec.AppendBytes(b, d.day), len(d.seen))
+	for _, id := range d.seen {
+		b = append(b, id[:]...)
+	}
+	return b
+}
+
+func readDaysChanges(in *codec.Reader) (d daysChanges) {
+	d.day = in.Text()
+	d.seen = make([]trail.ID, in.Count())
+	for i := range d.seen {
+		copy(d.seen[i][:], in.Raw(uint64(len(d.seen[i]))))
+	}
+	return d
+}
+
+// inEntries joins changes into texts that each fit an entry, so that none is cut off behind another.
+func inEntries(changes []string) (texts []string) {
+	const separator = ", "
+	for _, change := range changes {
+		if last := len(texts) - 1; last >= 0 && len(texts[last])+len(separator)+len(change) <= trail.MaxTextBytes {
+			texts[last] += separator + change
+		} else {
+			texts = append(texts, change)
+		}
+	}
+	return texts
+}
+
+func changesBetween(before, after roster) []string {
 	var changes []string
 	for name, now := range after {
 		if old, was := before[name]; !was {
@@ -76,7 +132,7 @@ func changesBetween(before, after roster) string {
 		}
 	}
 	slices.Sort(changes)
-	return strings.Join(changes, ", ")
+	return changes
 }
 
 func (all roster) append(b []byte) []byte {
