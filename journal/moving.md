@@ -16,7 +16,7 @@ Three things had assumed that postings are made in the present. We found each by
 | what assumed it | what would have happened | now |
 |---|---|---|
 | The floor of the postings' time follows the clock, at most twice as fast | It would have overtaken a slow import. Afterwards an idle cluster would have needed half a year to close the last year | It stands still, and jumps once at the end |
-| The first posting after a restore steps its time by up to 10 s | The rest of an import with `--at` would have been "before the newest" | A dated posting takes no step. So a cursor that a restore gave up during an import can be made again, and its reader does not get FORKED |
+| The first posting after a restore steps its time by up to 10 s | The rest of an import with `--at` would have been "before the newest" | A dated posting takes no step. So a cursor that a restore gave up during an import can be made again, and its reader does not get FORKED. That was [a bug](bug-import-repeats-a-cursor.md), and such postings are now refused |
 | A new hold lasts a second, so a store's answer proves that none is overdue | A payment just after the import would have got a final NOFUNDS, for money in a hold that came overdue | No answer proves anything until the stores have the import's last entry |
 
 ## Dating a command

@@ -20,10 +20,14 @@ import (
 //
 // Invariant: while the cluster is importing, expiry is paused, the floor of the postings' time stands still, and nothing else
 // changes an account or a hold. Only a log's first entry can begin that state. journal/moving.md has the reasons.
+//
+// Invariant: no posting is dated after a restore or a forced recovery. Only its time tells a new cursor from one that was given up,
+// and a date could repeat that. The cluster may also have gone live after the position that was kept, so RESEND then works as usual.
 
 const (
 	textImporting    = "UNAVAILABLE the cluster is importing, and takes no other write of accounts or holds until an operator runs `holdout resume-expiry`"
 	textNotImporting = "ERR the cluster is not importing; only one that was made with --import is, and only until `holdout resume-expiry`"
+	textForked       = "ERR nothing took effect, because no posting can be dated after a restore or a forced recovery; go on without dates, or import into a new cluster"
 )
 
 // BeginImporting makes the cluster an importing one, unless the executor continues an entry.
@@ -46,7 +50,7 @@ func (x *Executor) endImporting() {
 
 // barredByImport is for a money command while the cluster is importing. If it may not run, the whole MULTI or script is undone.
 func (m *machine) barredByImport(o *command.Operation) *Reply {
-	if m.resending.dated || o.Code.IsImport() || o.Code == command.OpResend || o.Code.ReadOnly() {
+	if m.resending.dated || m.resending.declared && m.firstFork != 0 || o.Code.IsImport() || o.Code == command.OpResend || o.Code.ReadOnly() {
 		return nil
 	}
 	m.resending.undo(textImporting)
@@ -64,6 +68,8 @@ func (m *machine) runAt(at int64, run func()) {
 	m.skew, m.holdLag, m.resending.dated = m.skew-Skew(back), m.holdLag+back, true
 	switch run(); {
 	case m.lastPosting == newest: // a repeat succeeds, whatever its time
+	case m.firstFork != 0:
+		m.resending.undo(textForked)
 	case at > present:
 		m.resending.undo(fmt.Sprintf("ERR nothing took effect, because the time %d is in the future; the cluster's is %d", at, present))
 	case uint64(at) < newest.Time:

@@ -55,11 +55,19 @@ func TestOnlyAnImportWritesMoneyUntilExpiryIsResumed(t *testing.T) {
 			w.expectUndone(script, "UNAVAILABLE", "importing")
 			for _, line := range []string{
 				"OPEN c 0", "TRANSFER t a b 1", "TRANSFER old a b 1", "POST t LEGS a b 1", "HOLD t a b 1", "ADJUST t h 1", "ALTER t a FLOOR 1",
-				"CAPTURE h", "RELEASE h", "SET k v;TRANSFER t a b 1", "RESEND;TRANSFER t a b 1",
+				"CAPTURE h", "RELEASE h", "SET k v;TRANSFER t a b 1",
 			} {
 				w.expectUndone(parseLine(t, line), "UNAVAILABLE", "importing")
 			}
-			w.expectCode("", "SET k v;BALANCE a", resendAt(noonOfMarch1, "TRANSFER next a b 1"), resendAt(noonOfMarch1, "TRANSFER last a b 1"))
+			w.expectCode("", "SET k v;BALANCE a", resendAt(noonOfMarch1, "TRANSFER old a b 1"))
+			if name == "a recovery" || name == "a restore" { // a date could repeat a cursor that was given up, and live writes may have been lost
+				w.expectUndone(parseLine(t, resendAt(noonOfMarch1, "TRANSFER next a b 1")), "ERR", "no posting can be dated")
+				w.expectUndone(parseLine(t, fmt.Sprint("IMPORT ACCOUNT ", noonOfMarch1, " c")), "ERR", "no posting can be dated")
+				w.expectCode("", "IMPORT ACCOUNT 0 c", "RESEND;TRANSFER next a b 1", "RESEND;TRANSFER last a b 1")
+			} else {
+				w.expectUndone(parseLine(t, "RESEND;TRANSFER t a b 1"), "UNAVAILABLE", "importing")
+				w.expectCode("", resendAt(noonOfMarch1, "TRANSFER next a b 1"), resendAt(noonOfMarch1, "TRANSFER last a b 1"))
+			}
 			w.sweep()
 			w.expect("BALANCE a", "[[92, 5]]")
 
@@ -105,8 +113,6 @@ func TestRESENDATDatesPostingsDeadlinesAndSums(t *testing.T) {
 		w.expectShown("ACCOUNT a", "available 473", "spent_day 7", "spent_month 27")
 		w.expect("TTL k", "9")
 	}
-	w = w.restored() // the first posting of a fork keeps its date too
-	w.x.SetSkew(Skew(-3 * time.Second))
 	w.expectCode("", resendAt(testEpoch.Millis()-60_000, "TRANSFER first a b 1;TRANSFER second a b 1"), resendAt(1<<62, "TRANSFER today a b 3"))
 	for at, reason := range map[int64]string{testEpoch.Millis() - 60_001: "before that of the newest", testEpoch.Millis() - 2_999: "in the future", 1 << 62: "in the future"} {
 		w.expectUndone(parseLine(t, resendAt(at, "SET j v;TRANSFER t a b 1")), "ERR", reason)
