@@ -8,6 +8,8 @@
 
 **Fix.** A column of 32 bits is read with `Int32`. The tester's other files, with 64-bit integers and doubles in several encodings, had all been read rightly.
 
-**Test.** `TestADebtInAParquetColumnOf32BitsKeepsItsSign`. The fix costs nothing.
+**A second fault in dictionaries.** One flipped bit turned 123,456 into 16,900,672, although the page had a checksum. The library skips that check when it loads a dictionary for a reader of rows. The importer now first reads each column's first page directly, which checks it.
+
+**Tests.** `TestADebtInAParquetColumnOf32BitsKeepsItsSign` and `TestADamagedParquetDictionaryIsRefused`. The cost is that each dictionary and one page of each column chunk are read twice.
 
 Index: the books | a negative 32-bit value from a dictionary lost its sign

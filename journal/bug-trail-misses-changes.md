@@ -10,6 +10,8 @@
 
 For the first we also thought of putting the previous entry's id into each new one. A process that had once missed a file would then have disagreed with the others for ever.
 
+**Not mended.** A NOPERM that the leader decides is answered before its entry is synced, so killing the gateway at once lost five of five. That reply is delivered by a shard that serves many connections, and must not wait for a disk. No money moves by a refusal, and the manual now states this limit.
+
 **Cost.** A flood of refusals makes up to 20 rows of counts a minute at each process, where it made one.
 
 Index: security | entries were merged, cut off, or held back too long

@@ -219,6 +219,9 @@ func readParquet(in io.ReaderAt, size int64, progress io.Writer, visit rowVisito
 			return fmt.Errorf("the column %q must have one value in each row", field.Name())
 		}
 	}
+	if err := checkDictionaries(file); err != nil {
+		return err
+	}
 	rows := parquet.NewReader(file)
 	defer rows.Close()
 	bar, row, batch := workdir.NewBar(progress, "reading", 0, uint64(file.NumRows())), make(fileRow, len(columnNames)), make([]parquet.Row, 256)
@@ -241,6 +244,21 @@ func readParquet(in io.ReaderAt, size int64, progress io.Writer, visit rowVisito
 			return ended
 		}
 	}
+}
+
+// checkDictionaries reads each column from its very start. The library compares a dictionary with its checksum only then, and not when it reads rows.
+func checkDictionaries(file *parquet.File) error {
+	for _, group := range file.RowGroups() {
+		for _, chunk := range group.ColumnChunks() {
+			pages := chunk.Pages()
+			page, err := pages.ReadPage()
+			parquet.Release(page)
+			if closed := pages.Close(); err != io.EOF && errors.Join(err, closed) != nil {
+				return errors.Join(err, closed)
+			}
+		}
+	}
+	return nil
 }
 
 // textOfValue also takes the types that other programs give to these columns when they write the file again.

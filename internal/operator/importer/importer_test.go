@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -125,6 +126,22 @@ func TestADebtInAParquetColumnOf32BitsKeepsItsSign(t *testing.T) {
 	want, _ := check(t, export.CSV, "kind,account,available,floor\naccount,bob,-100,-500\n")
 	if rows, err := check(t, export.Parquet, file.String()); err != nil || len(rows) != 1 || !slices.Equal(rows, want) {
 		t.Errorf("got %q, %v; want %q", rows, err, want)
+	}
+}
+
+func TestADamagedParquetDictionaryIsRefused(t *testing.T) {
+	type row struct {
+		Kind      string `parquet:"kind"`
+		Account   string `parquet:"account"`
+		Available int64  `parquet:"available,dict"`
+	}
+	var file bytes.Buffer
+	if err := parquet.Write(&file, []row{{"account", "bob", 0x01020304}}); err != nil {
+		t.Fatal(err)
+	}
+	damaged := strings.Replace(file.String(), "\x04\x03\x02\x01", "\x04\x03\x02\x03", 1) // the dictionary comes before the statistics
+	if rows, err := check(t, export.Parquet, damaged); !errors.Is(err, parquet.ErrCorrupted) {
+		t.Errorf("got %q, %v", rows, err)
 	}
 }
 

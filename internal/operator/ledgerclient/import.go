@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -24,7 +25,7 @@ func (c *Client) Clone() *Client {
 // ConfirmImporting fails unless the cluster is importing, and the user may import.
 func (c *Client) ConfirmImporting(ctx context.Context) error {
 	return c.persist(ctx, "import", func(gateway *redis.Client) error {
-		_, err := askOnce(ctx, gateway, [][]any{{"MULTI"}, {"RESEND", "AT", 1}, {"EXEC"}})
+		_, err := askOnce(ctx, gateway, [][]any{{"MULTI"}, {"RESEND", "AT", time.Now().UnixMilli()}, {"EXEC"}})
 		return err
 	})
 }
