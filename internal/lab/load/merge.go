@@ -91,6 +91,9 @@ func Merge(parts []Part) (*Report, error) {
 	o.From, o.Accounts, o.WriteRate, o.ReadRate = nil, 0, 0, 0
 	for _, part := range parts {
 		r := part.Report
+		if r.Options.Shift != o.Shift {
+			o.Shift = Shift{} // so that no entry point counts as left
+		}
 		o.Accounts, o.WriteRate, o.ReadRate = o.Accounts+r.Options.Accounts, o.WriteRate+r.Options.WriteRate, o.ReadRate+r.Options.ReadRate
 		sum.Passed, sum.Audited = sum.Passed && r.Passed, sum.Audited && r.Audited
 		sum.OpeningSeconds, sum.Seconds = max(sum.OpeningSeconds, r.OpeningSeconds), max(sum.Seconds, r.Seconds)

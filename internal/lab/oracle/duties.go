@@ -20,10 +20,15 @@ func (s Span) String() string {
 }
 
 // owe puts off a check until Finish, when the timeline is complete.
+// Each is about writes, so a load without any leaves its promise untested.
 func (t *Trial) owe(judge func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.duties = append(t.duties, judge)
+	t.duties = append(t.duties, func() {
+		if t.report.Options.WriteRate > 0 {
+			judge()
+		}
+	})
 }
 
 // MustServe demands that throughout a span, writes never stop for longer than
@@ -32,13 +37,23 @@ func (t *Trial) MustServe(what string, span Span, entries ...string) {
 	t.owe(func() {
 		var longest time.Duration
 		for _, entry := range t.timeline.orAll(entries) {
-			gap := t.timeline.LongestGap(entry, span)
+			gap := t.timeline.LongestGap(entry, t.whileLoaded(entry, span))
 			if longest = max(longest, gap.To-gap.From); gap.To-gap.From > ResumeWithin {
 				t.docket.breach(Resumes, "gap", "%s: no write was acknowledged at %s from %v", what, entry, gap)
 			}
 		}
 		t.docket.checked(Resumes, "%s: writes stopped for %.2f s at most", what, longest.Seconds())
 	})
+}
+
+// whileLoaded ends a span where the load has shifted away from an entry point, and its last writes there have been answered.
+func (t *Trial) whileLoaded(entry string, span Span) Span {
+	if o := &t.report.Options; o.Shift.To != "" && o.Shift.To != entry {
+		left := o.Warmup + o.Shift.At
+		answered := t.timeline.Writes(Span{0, left}, entry).BacklogUntil
+		span.To = max(span.From, min(span.To, max(left, answered)))
+	}
+	return span
 }
 
 // MustRefuse demands that no write that is first sent within a span is

@@ -16,7 +16,7 @@ var threeGateways = []load.Gateway{{Entry: "nyc"}, {Entry: "den"}, {Entry: "lax"
 // paperTrial has no cluster. Tests write its timeline.
 func paperTrial() *Trial {
 	t := &Trial{options: load.Options{Gateways: threeGateways, WriteRate: 150_000}, timeline: newTimeline([]string{"nyc", "den", "lax"})}
-	t.replays = newReplays(t)
+	t.replays, t.report = newReplays(t), &load.Report{Options: t.options}
 	return t
 }
 
@@ -53,6 +53,41 @@ func TestWritesMustResumeAtEachEntryPoint(t *testing.T) {
 		trial.MustServe("a loss", Span{second, 25 * second}, "nyc", "den")
 		if got := trial.ruling(Resumes); got != c.want {
 			t.Errorf("%s: %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestAnEntryPointThatTheLoadHasLeftOwesOnlyItsLastAnswers(t *testing.T) {
+	for name, c := range map[string]struct {
+		lastDone, servedUntil time.Duration // at nyc, which the load leaves at 3 s; and at lax
+		want                  Ruling
+	}{
+		"all is answered":               {3 * second, 30 * second, Kept},
+		"the last write at nyc stalls":  {14 * second, 30 * second, Broken},
+		"writes stop where the load is": {3 * second, 12 * second, Broken},
+	} {
+		trial := paperTrial()
+		trial.report.Options.Warmup, trial.report.Options.Shift = second, load.Shift{To: "lax", At: 2 * second}
+		for at := time.Duration(0); at < c.servedUntil; at += second {
+			trial.wrote("lax", at, at)
+		}
+		trial.wrote("nyc", 2*second, 2*second)
+		trial.wrote("nyc", 3*second-1, c.lastDone)
+		trial.MustServe("the start", Span{0, 25 * second}, "nyc", "lax")
+		if got := trial.ruling(Resumes); got != c.want {
+			t.Errorf("%s: %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestALoadWithoutWritesTestsNoPromiseAboutThem(t *testing.T) {
+	for _, p := range []Promise{NeverGuess, Resumes} {
+		trial := paperTrial()
+		trial.report.Options.WriteRate = 0
+		trial.MustServe("the start", Span{0, 25 * second})
+		trial.MustRefuse("a massacre", Span{25 * second, 50 * second})
+		if got := trial.ruling(p); got != Untested {
+			t.Errorf("promise %d is %s", p, got)
 		}
 	}
 }
