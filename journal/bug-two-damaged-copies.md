@@ -1,6 +1,6 @@
 # Two damaged copies did not mend each other
 
-A copy with a bad block in its own state also supplies nothing, and [that state has grown](changed-tests-checked.md#what-is-worse-than-before).
+A copy with a bad block in its own state supplied nothing, which [a spare has mended](bug-bad-block-in-own-state.md).
 [A later check](limits-checked.md) says which part of this is a limit of the fault model, and which is still a bug.
 
 **How it showed.** The last two copies of some partitions each had a bad block, in different places, before either had been rebuilt. Both stores refused, and so all writes were refused. Nothing was deleted, and no answer was wrong.

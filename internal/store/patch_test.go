@@ -304,14 +304,6 @@ func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
 			c.spoilOtherIDs(1)
 			c.harm(1, ".hashes", nil, removed)
 		},
-		"a table, and the store's own state": func(c *patchable) {
-			c.spoilRecord(0, 20)
-			for name := range c.files[1] {
-				if strings.HasSuffix(name, ".sst") {
-					c.harm(1, name, nil, func(b []byte) []byte { b[0] ^= 1; return b }) // that state sorts first
-				}
-			}
-		},
 		"a table, and the MANIFEST": func(c *patchable) {
 			c.spoilRecord(0, 20)
 			for name := range c.files[1] {

@@ -63,7 +63,7 @@ func newLastTwo(t *testing.T, ids int, kinds ...string) *lastTwo {
 		}
 		storetest.Rewrite(t, disk, disk.PathJoin(s.Dir.Current(), largest), func(b []byte) []byte {
 			if kinds[n] == ".sst" {
-				b[len(b)*(n+2)/8] ^= 1 // among the records: the store's own state lies at about an eighth, and without that nothing is salvaged
+				b[len(b)*(n+1)/8] ^= 1
 				return b
 			}
 			lost = spoilIDs(b[:len(b)/idBlockBytes*3/4*idBlockBytes], 4, beside(lost)) // which runs have, so it still opens

@@ -16,6 +16,7 @@ import (
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
+	"holdout/internal/store/lsm"
 	"holdout/internal/store/transfer"
 )
 
@@ -31,6 +32,41 @@ func (r *rig) salvageOf(s *running, disk vfs.FS) *db.Salvage {
 	d.StartSalvage()
 	r.workUntil("it has read itself through", func() bool { return d.Salvaged() != nil })
 	return d.Salvaged()
+}
+
+// Release 1.3.0 lost the whole copy at 3 of these 80 places.
+func TestABadBlockInTheStoresOwnStateCostsNoPartition(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		l := newLedger(t, 100, time.Hour)
+		l.Churn(200)
+		s := l.start("one/store-0")
+		s.awaitFlushed(l.trade(50, 100))
+		d := s.databases.Current()
+		if err := d.Whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+			t.Fatal(err)
+		}
+		table := slices.MaxFunc(d.Whitebox().Tables(), func(a, b lsm.Table) int { return int(a.Bytes) - int(b.Bytes) })
+		disk := s.crash()
+		var fatal, costly []int
+		for place := range 80 {
+			flip := func(b []byte) []byte { b[len(b)*place/80] ^= 1; return b }
+			storetest.Rewrite(t, disk, disk.PathJoin(s.Dir.Current(), table.Name), flip)
+			if found := l.salvageOf(s, disk); found == nil || found.Sound.Len() < cluster.Partitions/2 {
+				fatal = append(fatal, place)
+			} else if found.At.Index != l.Last() {
+				t.Fatalf("with a bit flipped at place %d, it stands at %d and not at %d", place, found.At.Index, l.Last())
+			} else if found.Sound.Len() < cluster.Partitions {
+				costly = append(costly, place)
+			}
+			storetest.Rewrite(t, disk, disk.PathJoin(s.Dir.Current(), table.Name), flip)
+		}
+		if len(costly) == 0 || costly[0] < 3 {
+			t.Errorf("the store's own state comes first, and yet partitions are lost with a bit flipped at %v eightieths of its table", costly)
+		}
+		if len(fatal) > 3 {
+			t.Fatalf("the copy supplies little or nothing with a bit flipped at %v eightieths of its table", fatal)
+		}
+	})
 }
 
 // A bad block that no partition needs, such as one of the index of what is due, is in the checkpoints too, so they are of no use.

@@ -47,7 +47,11 @@ func (d *DB) newBatch(bytes int) *batch {
 	return &batch{pebble: d.pebble.NewBatchWithSize(max(bytes, leastBytes))}
 }
 
-func (b *batch) set(key, value []byte) { _ = b.pebble.Set(key, value, nil) }
+func (b *batch) set(key, value []byte) {
+	if _ = b.pebble.Set(key, value, nil); hasSpare(key) {
+		b.setSpare(key, value)
+	}
+}
 
 // setOwn writes one of the database's own records, or deletes it if the value is nil.
 func (b *batch) setOwn(r keyValue) {

@@ -17,7 +17,7 @@
 //	what is due             expiryindex, expiry
 //	which partitions        partitions, ingest, arrival, inherit, written, compared, history, cleanup
 //	Pebble and the disk     pebble, freespace, tombstones, convert
-//	damage                  fault, verify, salvage
+//	damage                  fault, verify, salvage, spare
 //	checkpoints, recovery   link, realign
 //	for other packages      observe, and whitebox for their tests
 //

@@ -126,13 +126,14 @@ func (w withoutTables) Open(path string, options ...vfs.OpenOption) (vfs.File, e
 	return w.FS.Open(path, options...)
 }
 
-// readDurableOfDamaged is ReadDurable. In a corrupt database all is durable, so it can use Get, which
+// readDurableOfDamaged is ReadDurable with the spares. In a corrupt database all is durable, so it can use Get, which
 // stops at the newest table that has the key, where an iterator would need the older ones too.
 func (d *DB) readDurableOfDamaged() (DurableState, error) {
+	read := func(get recordGetter) (DurableState, error) { return readState(d.getOrSpare(get)) }
 	if !d.corrupt {
-		return d.ReadDurable()
+		return d.readDurableWith(read)
 	}
-	state, err := readState(func(key []byte) ([]byte, bool, error) {
+	state, err := read(func(key []byte) ([]byte, bool, error) {
 		value, closer, err := d.pebble.Get(key)
 		if errors.Is(err, pebble.ErrNotFound) {
 			return nil, false, nil

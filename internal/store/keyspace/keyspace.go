@@ -1,5 +1,6 @@
 // Package keyspace lays out a store's data in Pebble. These are the keys:
 //
+//	'a' 'm' name                 a spare of the applied state, the partition state or a manifest
 //	'd' queue due path           the index of what is due; no value
 //	'h' payer key                the index of open holds, by the hash of their payers; no value
 //	'm' name                     the applied state, the partition state, and the manifests and sums of the files beside Pebble
@@ -46,6 +47,13 @@ var (
 	AppliedKey    = []byte("mmark")
 	PartitionsKey = []byte("mholdings")
 )
+
+// SpareKey is that of the second copy of one of the database's own records. It sorts first,
+// because a key after the records would bring every table into their way, even one that has none.
+func SpareKey(key []byte) []byte { return append([]byte{'a'}, key...) }
+
+// SpacerKeys follow the spares, and the database's own records.
+var SpacerKeys = [...][]byte{[]byte("a\xff"), []byte("m\xff")}
 
 // AccountFilesKey has the manifests of the files of accounts and of opening balances.
 var AccountFilesKey = []byte("maccounts")

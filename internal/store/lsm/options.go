@@ -23,6 +23,9 @@ import (
 // Format is that of Pebble's files.
 const Format = pebble.FormatValueSeparation
 
+// BlockBytes is the size at which a table's block ends, before it is compressed.
+const BlockBytes = 4096
+
 // ErrIngested guards the rule that a crash leaves one position. Without a write-ahead log, that holds only because
 // Pebble flushes its memtables in order. An ingested table is durable at once, ahead of the batches before it.
 var ErrIngested = errors.New("a table was ingested into Pebble, which can make data durable ahead of the store's position")
@@ -59,7 +62,7 @@ func Options(files vfs.FS, b storeconf.Budget, logger Logger, check func(error) 
 	// Pebble's format allows values in blob files, but the checks at a start and the checksum scan know only tables.
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return pebble.ValueSeparationPolicy{Enabled: false} }
 	for i := range o.Levels {
-		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
+		o.Levels[i].BlockSize, o.Levels[i].FilterPolicy = BlockBytes, bloom.FilterPolicy(10)
 	}
 	// A filter is read whole. The last level's would be most of them, and once they
 	// do not fit the cache, each costs far more than the block that it might save.
