@@ -267,18 +267,21 @@ func (b *batch) addExpiries() {
 	b.expiries = nil
 }
 
+// selfFlushingBytes is the size from which Pebble keeps a batch in place of a memtable, and flushes it unasked.
+func (d *DB) selfFlushingBytes() int64 { return d.Budget.Memtable / 2 }
+
 // writeBatch is the part of a commit that concerns Pebble.
 func (d *DB) writeBatch(b *batch) error {
 	defer b.pebble.Close()
 	d.expiry.mu.Lock()
 	defer d.expiry.mu.Unlock()
 	d.expiry.expect(b)
-	defer func() { // once Pebble has them, or a compaction might come too soon
+	defer func() { // once Pebble has them, or they might be looked for too soon
 		for _, run := range b.deleted {
 			d.tombstones.add(run)
 		}
 	}()
 	defer d.unflushed.Store(true)
-	d.flushesItself.Store(int64(b.pebble.Len()) >= d.Budget.Memtable/2)
+	d.flushesItself.Store(int64(b.pebble.Len()) >= d.selfFlushingBytes())
 	return d.pendingBytes.Commit(b.pebble)
 }

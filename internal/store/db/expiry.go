@@ -186,7 +186,7 @@ func (p *expiryScan) searchIndex(q queue, from []byte, upTo int) (next []byte) {
 // searchSlice also gives a key before which it has left nothing in the span.
 func (p *expiryScan) searchSlice(v *View, q queue, s span, upTo int) (firstLeft, next []byte, err error) {
 	d := p.replica
-	step, err := lsm.ScanStep(d.pebble, s.Low, s.High, SliceEntries, q.has)
+	step, err := lsm.ScanStep(d.pebble.NewIter, s.Low, s.High, SliceEntries, q.has)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/engine/schema"
@@ -57,7 +59,7 @@ type holdCursor struct {
 	onward func() error
 	work   int // since the last call of onward, in keys passed
 
-	buffered [][]byte // the keys of holds, as is stored
+	buffered [][]byte // the keys of holds, while the other two have entries
 	listed   *writeback.Cursor
 	stored   [][]byte
 	rest     span         // that Pebble has beyond stored; Low is nil at the end
@@ -103,7 +105,7 @@ func (c *holdCursor) next() ([]byte, error) {
 			listed = entry[keyspace.HoldHeadBytes:]
 		}
 		if len(c.stored) > 0 {
-			stored = c.stored[0]
+			stored = c.stored[0][keyspace.HoldHeadBytes:]
 		}
 		key, mayBeOpen := lowerOf(lowerOf(buffered, listed), stored), true
 		if key == nil {
@@ -140,26 +142,18 @@ func lowerOf(a, b []byte) []byte {
 	return a
 }
 
-// fillStored reads the view's Pebble until it has an entry, or none is left. A step of the present Pebble, which
-// is at most a moment ahead of the view's, tells how far the view's iterator may be sent at a time.
+// fillStored reads the view's Pebble until it has an entry, or none is left.
 func (c *holdCursor) fillStored() error {
 	const few = 64
-	d, it := c.view.DB, c.view.disk.pebble
+	open := func(o *pebble.IterOptions) (*pebble.Iterator, error) {
+		return c.view.disk.pebble.Clone(pebble.CloneOptions{IterOptions: o})
+	}
 	for len(c.stored) == 0 && c.rest.Low != nil && bytes.Compare(c.rest.Low, c.rest.High) < 0 {
-		step, err := lsm.ScanStep(d.pebble, c.rest.Low, c.rest.High, few, nil)
+		step, err := lsm.ScanStep(open, c.rest.Low, c.rest.High, few, nil)
 		if err != nil {
-			return d.Check(err)
+			return c.view.DB.Check(err)
 		}
-		c.passed.High, c.passed.count = lowerOf(step.Next, c.rest.High), c.passed.count+step.Tombstones
-		it.SetBounds(c.rest.Low, c.passed.High)
-		for ok := it.First(); ok; ok = it.Next() {
-			c.stored = append(c.stored, bytes.Clone(it.Key()[keyspace.HoldHeadBytes:]))
-		}
-		err = it.Error()
-		if it.SetBounds(nil, nil); err != nil {
-			return d.Check(err)
-		}
-		c.rest.Low = step.Next
+		c.stored, c.rest.Low, c.passed.count = step.Keys, step.Next, c.passed.count+step.Tombstones
 		if err := c.charge(step.Tombstones); err != nil {
 			return err
 		}

@@ -32,6 +32,7 @@ func (d *DB) openPebble() (err error) {
 	options := lsm.Options(&d.pebbleFS, d.Budget, d.logger(), d.Check, func(flush pebble.FlushInfo) {
 		d.pendingBytes.Flushed(flush.Output)
 		d.flushEnded.Store(true)
+		Signal(d.segmentLogged)
 	})
 	d.tableOptions, d.blocks = lsm.TableOptions(options), lsm.NewBlockCache(d.Budget.Cache-d.Budget.Lent)
 	defer d.blocks.Unref() // Pebble has its own reference while it is open

@@ -4,15 +4,17 @@ import (
 	"bytes"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"holdout/internal/clock"
+	"github.com/cockroachdb/pebble/v2"
+
 	"holdout/internal/store/keyspace"
+	"holdout/internal/store/lsm"
 )
 
 // A hold that ends leaves a tombstone in each of the two indexes, and Pebble compacts by size alone: see lsm.Options.
 // That is harmless while they lie far apart. But those of one payer, or of one deadline, lie side by side, and a
-// reader passes them all. So they are counted by payer and by deadline, and a long run of them is compacted away.
+// reader passes them all. So they are counted by payer and by deadline, and a long run of them is
+// covered by a range deletion, over which a reader jumps. A compaction would have to wait for all others: see journal/bug-ended-holds-block-statements.md.
 
 const (
 	// longPayerRun takes a few tens of milliseconds to pass, for every page.
@@ -22,6 +24,8 @@ const (
 	// leastCountedRun keeps the count of a write-back small, when its deletions are spread over many payers.
 	leastCountedRun = 256
 	maxCountedRuns  = 4096
+	// leastCoveredGap between two live entries costs a reader more to pass than to jump over.
+	leastCoveredGap = 256
 )
 
 // A tombstoneRun is a span of one index that has some tombstones.
@@ -59,12 +63,14 @@ func (b *batch) deleteEntry(entry []byte) {
 	run.High, run.count = append(append(run.High[:0], entry...), 0), run.count+1
 }
 
-// tombstoneRuns has the runs that have not been compacted yet, by their groups. It is safe for concurrent use.
+// tombstoneRuns has the runs that have not been covered yet, by their groups. It is safe for concurrent use.
 type tombstoneRuns struct {
 	mu      sync.Mutex // is taken last
 	byGroup map[string]tombstoneRun
 
-	grown, compacting atomic.Bool
+	grown, covering atomic.Bool
+	// growing says that the last write-back had a long run by itself. The next should then come soon, since the entries that it will delete still break that run up.
+	growing atomic.Bool
 }
 
 func (t *tombstoneRuns) add(run tombstoneRun) {
@@ -95,58 +101,74 @@ func (t *tombstoneRuns) add(run tombstoneRun) {
 	}
 }
 
-func (t *tombstoneRuns) long() (runs []tombstoneRun) {
+// takeLong forgets the runs that it returns.
+func (t *tombstoneRuns) takeLong() (runs []tombstoneRun) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, run := range t.byGroup {
+	for group, run := range t.byGroup {
 		if run.isLong() {
 			runs = append(runs, run)
+			delete(t.byGroup, group)
 		}
 	}
 	return runs
 }
 
-// take forgets the group of a run, and returns it as it is now.
-func (t *tombstoneRuns) take(run tombstoneRun) tombstoneRun {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	group := string(groupOfEntry(run.Low))
-	if now, ok := t.byGroup[group]; ok {
-		run = now
-	}
-	delete(t.byGroup, group)
-	return run
-}
-
-// compactTombstones starts the goroutine that compacts long runs, if there is work for it. Only the writer may call it.
-func (d *DB) compactTombstones() {
-	const restPerWork, longestRest = 4, 10 * time.Second
+// coverTombstones starts the goroutine that covers long runs, if there is work for it. Only the writer may call it.
+func (d *DB) coverTombstones() {
 	t := &d.tombstones
-	if t.compacting.Load() || !t.grown.Swap(false) {
+	if t.covering.Load() || !t.grown.Swap(false) {
 		return
 	}
-	t.compacting.Store(true)
+	t.covering.Store(true)
 	d.users.RLock() // keeps Pebble open; Close asks for this lock only after the writer has ended
 	go func() {
 		defer d.users.RUnlock()
-		defer t.compacting.Store(false)
-		for _, run := range t.long() {
-			began := d.Clock.Monotonic()
-			if d.compactRun(run); !clock.Sleep(d.closing, min(restPerWork*(d.Clock.Monotonic()-began), longestRest)) {
+		defer t.covering.Store(false)
+		for _, run := range t.takeLong() {
+			if d.Check(d.coverRun(run.span)) != nil {
 				return
 			}
 		}
 	}()
 }
 
-// compactRun leaves a run for later if it is a small part of its span, since a reader then meets few tombstones for each live entry.
-// So each tombstone pays for the rewriting of a few entries at most. Pebble reports an error in the background too.
-func (d *DB) compactRun(run tombstoneRun) {
-	const entriesPerTombstone = 8
-	bytes, err := d.pebble.EstimateDiskUsage(run.Low, run.High)
-	if err != nil || bytes > uint64(entriesPerTombstone*run.count*len(run.High)) || d.IsLowOnSpace(d.FreeSpace()) {
-		return
+// coverRun gives up where live entries are dense. A reader meets few tombstones for each of them there, and none could be covered.
+func (d *DB) coverRun(rest span) error {
+	const restPerWork = 1
+	pacer := NewPacer(d.Clock, restPerWork)
+	for credit := lsm.KeysPerStep * leastCoveredGap; rest.Low != nil && credit > 0 && d.closing.Err() == nil && !d.diskFull.Load(); pacer.pause() {
+		step, err := d.coverStep(rest)
+		if err != nil {
+			return err
+		}
+		rest.Low, credit = step.Next, credit+step.Tombstones-len(step.Keys)*leastCoveredGap/2
 	}
-	run = d.tombstones.take(run)
-	_ = d.pebble.Compact(d.closing, run.Low, run.High, false)
+	return nil
+}
+
+// coverStep keeps out whatever adds entries, so that a range deletion hides only what has been deleted already.
+func (d *DB) coverStep(s span) (lsm.Step, error) {
+	d.expiry.mu.Lock()
+	defer d.expiry.mu.Unlock()
+	step, err := lsm.ScanStep(d.pebble.NewIter, s.Low, s.High, lsm.KeysPerStep, nil)
+	if err != nil {
+		return step, err
+	}
+	b := d.pebble.NewBatch()
+	defer b.Close()
+	for i, gap := range step.Gaps {
+		if gap < leastCoveredGap {
+			continue
+		}
+		low, high := s.Low, lowerOf(step.Next, s.High)
+		if i > 0 {
+			low = append(bytes.Clone(step.Keys[i-1]), 0)
+		}
+		if i < len(step.Keys) {
+			high = step.Keys[i]
+		}
+		_ = b.DeleteRange(low, high, nil)
+	}
+	return step, b.Commit(pebble.NoSync)
 }

@@ -94,6 +94,7 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 
 	a, next := &d.absorber, d.unwritten
 	bytesBefore := next.records.Bytes()
+	waitingBefore, inBatchBefore := d.writeBackBytes()
 	d.divide(seg)
 	if err := d.appendToArchives(&a.archived); err != nil {
 		return err
@@ -117,7 +118,14 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 	}
 	d.archives.postings.add(milestone{seg.Last().Index, seg.Last().Postings})
 
-	if waiting, inBatch := d.writeBackBytes(); max(waiting, inBatch) >= d.Budget.WriteBack {
+	// A segment can make a batch grow by several times its own size, so the batch ends before another like it would not fit.
+	waiting, inBatch := d.writeBackBytes()
+	size, growth := max(waiting, 2*inBatch-inBatchBefore), max(waiting-waitingBefore, inBatch-inBatchBefore)
+	full := size >= d.Budget.WriteBack
+	if full {
+		size = 0
+	}
+	if d.writeBackIsNear.Store(size+2*growth >= d.Budget.WriteBack); full {
 		d.flushWanted = true
 		return d.writeBackLocked()
 	}
@@ -263,6 +271,7 @@ func (d *DB) writeBackLocked() (err error) {
 	if d.flushesItself.Load() {
 		d.flushing.Store(uint64(u.through.Index))
 	}
+	d.tombstones.growing.Store(slices.ContainsFunc(b.deleted, tombstoneRun.isLong))
 	d.expiry.forgetUnwritten()
 	d.pendingBytes.Add(-u.records.Bytes())
 	d.buffer.BetweenSnapshots(func() { d.unwritten = unwritten{records: u.records.Successor()} })

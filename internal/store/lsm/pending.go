@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -35,6 +36,13 @@ func (p *PendingBytes) Commit(b *pebble.Batch) error {
 	err := b.Commit(pebble.NoSync)
 	p.next = max(p.next, b.SeqNum()) + count // a batch that is too large for a memtable does not tell its number
 	return err
+}
+
+// HasBatchOf reports whether a batch of at least so many bytes has yet to be flushed.
+func (p *PendingBytes) HasBatchOf(bytes int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.batches, func(b pendingBatch) bool { return b.bytes >= bytes })
 }
 
 // Flushed forgets the batches that a flush has written. A flush takes each batch whole.

@@ -83,7 +83,7 @@ func (l *Lists) inherit() {
 	l.previous = nil
 	isRead := previous.snapshots.Load() > 0
 	for i, old := range previous.lists {
-		if !isRead && 4*len(old) > cap(old) {
+		if !isRead && 2*len(old) > cap(old) {
 			l.lists[i] = old[:0]
 		} else {
 			l.lists[i] = make(list, 0, len(old))
