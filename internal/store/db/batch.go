@@ -3,6 +3,7 @@ package db
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,6 +35,25 @@ type expiryEntry struct {
 	removes bool
 	due     engine.Time
 	path    []byte
+	digits  uint64 // the start of the path, which spares most comparisons a cache miss
+}
+
+func newExpiryEntry(q queue, due engine.Time, path []byte, removes bool) expiryEntry {
+	var start [8]byte
+	copy(start[:], path)
+	return expiryEntry{q, removes, due, path, binary.BigEndian.Uint64(start[:])}
+}
+
+func compareExpiryEntries(x, y expiryEntry) int {
+	switch {
+	case x.queue.tag() != y.queue.tag():
+		return cmp.Compare(x.queue.tag(), y.queue.tag())
+	case x.due != y.due:
+		return cmp.Compare(x.due, y.due)
+	case x.digits != y.digits:
+		return cmp.Compare(x.digits, y.digits)
+	}
+	return bytes.Compare(x.path, y.path)
 }
 
 type keyValue struct{ key, value []byte }
@@ -67,7 +87,7 @@ func (b *batch) setOwn(r keyValue) {
 // since to delete it here we would have to read.
 func (b *batch) put(path []byte, r Record) {
 	if r.Value != nil && r.Due != 0 {
-		b.expiries = append(b.expiries, expiryEntry{queue: queueOf(path, r), due: r.Due, path: path})
+		b.expiries = append(b.expiries, newExpiryEntry(queueOf(path, r), r.Due, path, false))
 	}
 	if _, filed := filedKindOf(path); filed {
 		b.accounts = append(b.accounts, mvcc.Change{Path: path, Record: r})
@@ -242,18 +262,10 @@ func (d *DB) sealArchives() (own []keyValue, sealed sealedSet, err error) {
 // addExpiries moves the batch's index entries into Pebble's batch in rising order, which a memtable takes several times faster.
 // If an entry is both added and removed, it stays: a stale entry only costs a read.
 func (b *batch) addExpiries() {
-	compare := func(x, y expiryEntry) int {
-		if x.queue.tag() != y.queue.tag() {
-			return cmp.Compare(x.queue.tag(), y.queue.tag())
-		} else if x.due != y.due {
-			return cmp.Compare(x.due, y.due)
-		}
-		return bytes.Compare(x.path, y.path)
-	}
-	slices.SortFunc(b.expiries, compare)
+	slices.SortFunc(b.expiries, compareExpiryEntries)
 	for rest := b.expiries; len(rest) > 0; {
 		entry := rest[0]
-		for rest = rest[1:]; len(rest) > 0 && compare(entry, rest[0]) == 0; rest = rest[1:] {
+		for rest = rest[1:]; len(rest) > 0 && compareExpiryEntries(entry, rest[0]) == 0; rest = rest[1:] {
 			entry.removes = entry.removes && rest[0].removes
 		}
 		if b.scratch = appendExpiryKey(b.scratch[:0], entry.queue, entry.due, entry.path); entry.removes {

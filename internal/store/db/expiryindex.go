@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -141,28 +142,28 @@ func (u *unwrittenIndex) unwrittenBytes() (own int64, inBatch int) {
 	return int64(bytesPerEntry) * int64(u.count()), u.batchBytes
 }
 
-// appendIfCalledFor adds an entry only if the newest record of its key has that due time, and removes it only if not.
-func (u *unwrittenIndex) appendIfCalledFor(entries []expiryEntry, q queue, entry writeback.Deadline, removes bool) []expiryEntry {
-	path, value := u.lists.Newest(entry.Ref)
-	if live := recordInLists(value).Due == engine.Time(entry.Due); live != removes {
-		entries = append(entries, expiryEntry{queue: q, removes: removes, due: engine.Time(entry.Due), path: path})
-	}
-	return entries
-}
-
-// unwrittenEntries leaves them here until Pebble has them, so that no search misses one.
-func (u *unwrittenIndex) unwrittenEntries() []expiryEntry {
+// unwrittenEntries gives the changes of the index that belong in the batch of some lists, sorted. They stay here until Pebble has them, so that no search misses one.
+// It adds the entry of each newest record, even one that a search has taken. So a deadline that has moved back is not removed.
+func (u *unwrittenIndex) unwrittenEntries(lists *writeback.Lists) []expiryEntry {
+	var indexed [writeBackShards]bool
 	u.lock.Lock()
-	defer u.lock.Unlock()
 	entries := make([]expiryEntry, 0, u.count())
 	for q := range queues {
 		for _, entry := range u.added[q] {
-			entries = u.appendIfCalledFor(entries, q, entry, false)
+			indexed[entry.Ref.Shard()] = true
 		}
 		for _, entry := range u.removed[q] {
-			entries = u.appendIfCalledFor(entries, q, entry, true)
+			indexed[entry.Ref.Shard()] = true
+			entries = append(entries, newExpiryEntry(q, engine.Time(entry.Due), lists.Key(entry.Ref), true))
 		}
 	}
+	u.lock.Unlock()
+	for path, value := range lists.Sorted(func(shard uint32) bool { return indexed[shard] }) {
+		if r := recordInLists(value); r.Due != 0 {
+			entries = append(entries, newExpiryEntry(queueOf(path, r), r.Due, path, false))
+		}
+	}
+	slices.SortFunc(entries, compareExpiryEntries)
 	return entries
 }
 
@@ -180,7 +181,10 @@ func (u *unwrittenIndex) takeDue(q queue, until engine.Time) (entries []expiryEn
 	u.lock.Lock()
 	defer u.lock.Unlock()
 	for added := &u.added[q]; len(*added) > 0 && added.Earliest().Due <= int64(until); {
-		entries = u.appendIfCalledFor(entries, q, added.Pop(), false)
+		entry := added.Pop()
+		if path, value := u.lists.Newest(entry.Ref); recordInLists(value).Due == engine.Time(entry.Due) {
+			entries = append(entries, newExpiryEntry(q, engine.Time(entry.Due), path, false))
+		}
 	}
 	return entries
 }
@@ -213,7 +217,7 @@ func (d *DB) reindex() error {
 		for _, s := range []span{{Low: all.Low, High: accounts.Low}, {Low: accounts.High, High: all.High}} {
 			err := v.Walk(s, func(path []byte, found Record) bool {
 				if found.Due != 0 {
-					b.expiries = append(b.expiries, expiryEntry{queue: queueOf(path, found), due: found.Due, path: bytes.Clone(path)})
+					b.expiries = append(b.expiries, newExpiryEntry(queueOf(path, found), found.Due, bytes.Clone(path), false))
 				}
 				return true
 			})

@@ -221,7 +221,7 @@ func (d *DB) ListInherited(p cluster.Partition, from []byte, visit func(place, k
 	soon := d.Applied().Time + reindexAhead
 	err = d.walkDisk(s, func(path []byte, r Record) bool {
 		if r.Due != 0 && r.Due <= soon {
-			due = append(due, expiryEntry{queue: queueOf(path, r), due: r.Due, path: bytes.Clone(path)})
+			due = append(due, newExpiryEntry(queueOf(path, r), r.Due, bytes.Clone(path), false))
 		}
 		return visit(path[2:], keyspace.KeyOfPath(path), r)
 	})

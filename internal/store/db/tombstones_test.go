@@ -91,7 +91,7 @@ func TestDeletionsAreCountedByPayerAndByDeadline(t *testing.T) {
 		}
 	}
 	for n := range longDeadlineRun {
-		b.expiries = append(b.expiries, expiryEntry{removes: true, due: 1<<32 + 1000, path: []byte{byte(n >> 16), byte(n >> 8), byte(n)}})
+		b.expiries = append(b.expiries, newExpiryEntry(holdQueue, 1<<32+1000, []byte{byte(n >> 16), byte(n >> 8), byte(n)}, true))
 	}
 	b.addExpiries()
 	must(t, r.writeBatch(b))

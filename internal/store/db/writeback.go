@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"holdout/internal/cluster"
@@ -232,6 +233,10 @@ func (d *DB) writeBackLocked() (err error) {
 	d.writeBacks++
 	arrived := d.savePartitionState()
 	d.unsealed.Store(false)
+	var expiries []expiryEntry
+	var sorting sync.WaitGroup // it takes about as long as the files' syncs
+	defer sorting.Wait()
+	sorting.Go(func() { expiries = d.expiry.unwrittenEntries(u.records) })
 	if err := d.writeBackAccounts(u); err != nil {
 		return err
 	}
@@ -253,7 +258,8 @@ func (d *DB) writeBackLocked() (err error) {
 		batchBytes += usualTombstoneBytes * int64(u.records.Count())
 	}
 	b := d.newBatch(int(batchBytes) + ownBytes)
-	b.expiries = d.expiry.unwrittenEntries()
+	sorting.Wait()
+	b.expiries = expiries
 	b.addExpiries()
 	d.addHoldEntries(b, u.records)
 	for _, r := range own {

@@ -17,7 +17,7 @@ import (
 
 // Lists has the writes of each shard in their order. The caller chooses the shards so that all keys of a shard sort before those of the next.
 //
-// Only one goroutine at a time may call its methods, except Snapshot and Newest.
+// Only one goroutine at a time may call its methods, except Snapshot, Key and Newest. Between writes any number may call Sorted.
 type Lists struct {
 	lists []list
 	bytes int64
@@ -103,6 +103,9 @@ func (l *Lists) Count() int { return l.count }
 // A Ref names the record of a write.
 type Ref struct{ shard, offset uint32 }
 
+// Shard is the one that the write went to.
+func (r Ref) Shard() uint32 { return r.shard }
+
 // Append copies a write. A nil value deletes the key.
 func (l *Lists) Append(shard uint32, key, value []byte) Ref {
 	if l.previous != nil {
@@ -126,6 +129,9 @@ func (l *Lists) Append(shard uint32, key, value []byte) Ref {
 
 // Publish shows the writes so far to the snapshots that are taken from now on.
 func (l *Lists) Publish() { l.published.Store(new(slices.Clone(l.lists))) }
+
+// Key returns the key of a write that has been published.
+func (l *Lists) Key(ref Ref) []byte { return (*l.published.Load())[ref.shard].keyAt(ref.offset) }
 
 // Newest returns the key of a write that has been published, and the last value of that key that has been.
 func (l *Lists) Newest(ref Ref) (key, value []byte) {

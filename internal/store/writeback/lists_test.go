@@ -122,7 +122,7 @@ func fill(t *testing.T, lists *Lists, random *rand.Rand) map[string][]byte {
 		}
 	}
 	for _, ref := range refs {
-		if key, value := lists.Newest(ref); !bytes.Equal(key, keys[ref]) || !sameValue(value, want[string(key)]) {
+		if key, value := lists.Newest(ref); !bytes.Equal(key, keys[ref]) || !bytes.Equal(key, lists.Key(ref)) || !sameValue(value, want[string(key)]) {
 			t.Fatalf("a write of %q leads to %q, with the value %q", keys[ref], key, value)
 		}
 	}
