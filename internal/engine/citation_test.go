@@ -177,3 +177,28 @@ func TestNoSumIsWrittenIntoADisputedPartition(t *testing.T) {
 		w.expectCode("", line)
 	}
 }
+
+// Otherwise a connection would be sent again once for each refund of a large original, and fall behind without end.
+func TestARefundBehindADeferredCommandLearnsWhatItsOriginalCosts(t *testing.T) {
+	w := newHistoryBank(t)
+	w.expectCode("", "OPEN corp 0 UNLIMITED", "TRANSFER small corp a 5")
+	cursor := w.pay("POST payroll LEGS" + strings.Repeat(" corp a 1 corp b 1", 2000))
+	for line, isLarge := range map[string]bool{
+		"POST r1 REFUND payroll LEGS a corp 1":                       true,
+		"POST r2 REFUND payroll AT " + cursor + " LEGS a corp 1":     true,
+		"SET k v;POST r3 REFUND payroll LEGS b corp 1":               true,
+		"POST r4 REFUND small LEGS a corp 1":                         false,
+		"POST r5 REFUND unknown LEGS a corp 1;TRANSFER t corp a 100": false,
+	} {
+		c := parseLine(t, line).Chained(1).Limited(1 << 10)
+		w.fetch(func() [][]byte { return Missing([]Command{c}, w.x) })
+		foreseen := w.x.foreseeLength(&c)
+		if foreseen > 0 != isLarge {
+			t.Errorf("%s is foreseen to need %d bytes", line, foreseen)
+		}
+		if reply := w.execute(c.Limited(max(2*foreseen, 1<<10))); reply.Kind == KindDeferred {
+			t.Errorf("%s is deferred again, for %+v", line, reply.Need())
+		}
+		w.commit()
+	}
+}

@@ -8,8 +8,10 @@ import (
 
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/money"
+	"holdout/internal/engine/reach"
 	"holdout/internal/engine/schema"
 	"holdout/internal/posting"
+	"holdout/internal/posting/stored"
 )
 
 // isOfFifth reports whether the posting with a number was made in format.Fifth.
@@ -120,6 +122,27 @@ func (m *machine) blockWork(original *schema.Decision) int {
 		work = max(work, len(block))
 	}
 	return min(work, MaxValueBytes)
+}
+
+// foreseeOriginal is what a refund will have to pay for the postings of its original, as far as the records at hand tell.
+func (m *machine) foreseeOriginal(o *command.Operation, limit int) int {
+	for number := range o.Cited {
+		record, _ := m.view(reach.CitationKey(number, limit))
+		if c, _ := stored.ParseCitation(record); c.Bytes > schema.LargeBlockBytes {
+			return min(c.Bytes, MaxValueBytes)
+		}
+		return 0
+	}
+	o.Keys.Bytes() // its own id
+	id := o.Keys.Bytes()
+	record, _ := m.view(id)
+	if record == nil {
+		return 0
+	}
+	if original := schema.DecisionOf(id, record); original.Described && original.Payment() != 0 && original.Capture == 0 && !original.PaysOnePair() {
+		return m.blockWork(&original)
+	}
+	return 0
 }
 
 // refund is a POST with REFUND while it is judged.
