@@ -28,6 +28,7 @@ type ledger struct {
 	largeCommand bool
 
 	report func(fault any) // see Executor.Contain
+	proof  timeProof
 }
 
 // keepsLedger reports whether the position is of format.Third or later, as all that an executor makes are. A read may not know the format, but every such entry has a retention.

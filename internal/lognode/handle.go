@@ -77,7 +77,7 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	case *wire.AskTime:
 		s.tellTime(from, m)
 	case *wire.TellTime:
-		s.clocks.Observe(from, m)
+		s.onTime(from, m)
 	case *wire.Digested:
 		s.scrubber.Receive(from, m)
 	case *wire.ScrubProgress:

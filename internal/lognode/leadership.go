@@ -62,6 +62,8 @@ type leadership struct {
 	resumeExpiry atomic.Bool                 // an operator has asked for that
 	rules        atomic.Pointer[ageingRules] // nil until an entry of this term is released
 
+	clockAnswered chan struct{} // see onTime
+
 	layouts *operator.Controller
 	trail   trailInbox
 }
@@ -130,7 +132,7 @@ func (s *Server) lead(ctx context.Context, term logpos.Term) error {
 		server: s, term: term, began: s.clock.Monotonic(), host: s.layout.Current().HostOf(s.site), ended: make(chan struct{}),
 		hedger: hedge.New(s.self, s.stores.Routes, s.sendFetch), trail: newTrailInbox(),
 		gap: sched.NewTimer(), outgoing: s.net.NewBatch(),
-		requests: make(chan input, inboxSize), answers: make(chan input, inboxSize),
+		requests: make(chan input, inboxSize), answers: make(chan input, inboxSize), clockAnswered: make(chan struct{}, 1),
 	}
 	r.layouts = s.requests.NewController(r.ended)
 	s.leadership.Store(r)
@@ -232,6 +234,7 @@ func (r *leadership) serve(ctx context.Context, seq *sequencer.Sequencer) {
 		r.flush()
 		again := seq.Step(now)
 		r.publish(seq, progress)
+		clockAnswered := r.probeClocks(seq)
 		if r.flush(); again {
 			continue
 		}
@@ -243,6 +246,7 @@ func (r *leadership) serve(ctx context.Context, seq *sequencer.Sequencer) {
 		r.server.meters.enter(seq.Waiting())
 		select {
 		case <-alarm.C:
+		case <-clockAnswered:
 		case in := <-r.inbox(seq):
 			r.waiting.add(in.take())
 		case in := <-r.answers:
@@ -314,7 +318,7 @@ func (r *leadership) conditions(seq *sequencer.Sequencer, p progress) sequencer.
 	r.timers.advance(s.clock.Monotonic(), now.Passed)
 	r.waiting.release(seq, s.clocks, now)
 	return sequencer.Conditions{
-		Now: r.timers.now, Unconfirmed: r.timers.unconfirmed, LogTime: now.Time, Skew: now.Skew, Format: s.layout.Current().Format, Routes: s.stores.Routes(),
+		Now: r.timers.now, Unconfirmed: r.timers.unconfirmed, LogTime: now.Time, Moment: now, Skew: now.Skew, Format: s.layout.Current().Format, Routes: s.stores.Routes(),
 		Released: p.released.Index, Admitted: p.refusal == "" && !p.yields, Frozen: p.fullLogs != 0 || !s.stores.Covered(), Congested: p.room == voting.Congested,
 		Crowded: p.room == voting.Crowded, LargestEntry: int(s.layout.Current().Settings.Timing().Backlog()),
 		Gathering: r.gathered != nil, Writable: r.writable && s.audience.hears(r.timers.own, r.host),

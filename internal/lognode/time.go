@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
 	"holdout/internal/lognode/logtime"
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/net/transport"
@@ -42,6 +41,31 @@ func (s *Server) tellTime(to cluster.Process, ask *wire.AskTime) {
 	send(s.net, to, transport.Control, ask.Answer(wire.Reading(s.stopwatch.Read())))
 }
 
+// onTime wakes a leader that waits for the clocks.
+func (s *Server) onTime(from cluster.Process, m *wire.TellTime) {
+	s.clocks.Observe(from, m)
+	if r := s.leadership.Load(); r != nil {
+		select {
+		case r.clockAnswered <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// probeClocks does so if the sequencer wants it. It gives the channel that tells of answers, or nil if nothing waits for them.
+func (r *leadership) probeClocks(seq *sequencer.Sequencer) <-chan struct{} {
+	if seq.TakeProbe() {
+		sent, peers := r.server.clocks.Probe()
+		for _, peer := range peers {
+			send(r.server.net, peer, transport.Control, &wire.AskTime{Sent: sent})
+		}
+	}
+	if !seq.AwaitsClocks() {
+		return nil
+	}
+	return r.clockAnswered
+}
+
 // now is the zero Moment until the leader has read the end of the log.
 func (r *leadership) now() logtime.Moment {
 	if pace := r.pace.Load(); pace != nil {
@@ -74,11 +98,13 @@ func (w *waiting) full() bool { return w.bytes >= mostWaitingBytes }
 // release hands on the requests that a moment covers. It was read after they arrived.
 func (w *waiting) release(seq *sequencer.Sequencer, clocks *logtime.Clocks, now logtime.Moment) {
 	for ; w.numbered < len(w.requests); w.numbered++ {
-		in, made := &w.requests[w.numbered], engine.Time(0)
+		in := &w.requests[w.numbered]
 		if batch, ok := in.message.(*sequencer.Listed); ok {
-			made = batch.Made
+			in.arrival = clocks.Arrive(in.from, batch.Made, now)
+			batch.Arrival = in.arrival
+		} else {
+			in.arrival = clocks.Arrive(in.from, 0, now)
 		}
-		in.arrival = clocks.Arrive(in.from, made, now)
 	}
 	n := 0
 	for ; n < len(w.requests) && now.Covers(w.requests[n].arrival) && !seq.Full(); n++ {

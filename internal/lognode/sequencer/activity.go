@@ -15,7 +15,7 @@ const (
 	AwaitingTables                  // the log's own tables in memory are behind
 	AwaitingLinks                   // a voter's link is full
 	AwaitingRecords                 // a store has yet to answer a fetch
-	AwaitingTurn                    // the commands are heavy, out of order, or behind an entry that is gathering
+	AwaitingTurn                    // the commands are heavy, out of order, behind an entry that is gathering, or waiting for the clocks
 	Activities                      // their number
 )
 
@@ -51,5 +51,5 @@ func (s *Sequencer) tooMuchUnreleased() bool {
 
 // awaitsRecords leaves out sweeps, for which no client waits.
 func (q *queue) awaitsRecords() bool {
-	return q.sweep == nil && (len(q.parked) > 0 || len(q.jobs) > 0 && q.jobs[0].awaited > 0)
+	return q.sweep == nil && (len(q.parked) > 0 && !q.parked[0].needsProof || len(q.jobs) > 0 && q.jobs[0].awaited > 0)
 }

@@ -67,7 +67,7 @@ func (s *Sequencer) executeHeavy() bool {
 		q := h.queues[0]
 		h.queues = h.queues[1:]
 		j := q.jobs[0]
-		ran := j.awaited == 0 && (room || j.fetched == nil) && s.readyToRun(j) && room
+		ran := !s.awaitsProof(j) && j.awaited == 0 && (room || j.fetched == nil) && s.readyToRun(j) && room
 		if ran {
 			s.runWithinBacklog(j)
 			s.open.heavyBytes = requestOverhead + j.bytes + keyOverhead*len(j.fetched.Keys())

@@ -4,6 +4,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/keyhash"
+	"holdout/internal/lognode/logtime"
 	"holdout/internal/logpos"
 	"holdout/internal/wire"
 )
@@ -12,6 +13,10 @@ import (
 // through. The goroutine that has read a batch lists its keys, and looks them up in the log's memory.
 type Listed struct {
 	*wire.Batch
+	Arrival logtime.Arrival // the caller notes it
+
+	mayPark, needsProof bool // see job
+
 	records  *engine.Table // wants its stream's key, and those that its commands name
 	lacking  []uint32      // the numbers of those that have no record yet
 	indirect engine.Batch  // the commands that may need keys which they do not name
@@ -24,6 +29,8 @@ type Listed struct {
 func List(b *wire.Batch, secret keyhash.Secret) *Listed {
 	l := &Listed{Batch: b, records: engine.Batch(*b).Prepare(secret), indirect: engine.Batch(*b).Indirect()}
 	l.lacking = numbersFrom(0, l.records)
+	l.mayPark = !b.Heavy && (*engine.Batch)(b).MayPark()
+	l.needsProof = !l.mayPark && (*engine.Batch)(b).MayBeginLifetime()
 	return l
 }
 

@@ -18,7 +18,7 @@ import (
 // Under load, the entries set that wait instead. A part gains nothing while the entry is gathering,
 // and when the entry leaves, it takes all that is ready, which would otherwise wait for the next.
 //
-// Invariant: a parked job waits only for the stores and for older parked jobs of its queue. The
+// Invariant: a parked job waits only for the stores, for the clocks and for older parked jobs of its queue. The
 // oldest is subject to none of the limits here, so a queue always drains. A parked job stays
 // charged to QueuedBytes and FetchedBytes until it is done, so parking adds no unbounded memory.
 
@@ -64,7 +64,7 @@ func (s *Sequencer) split(q *queue) bool {
 	j := q.jobs[0]
 	alone := len(q.jobs) == 1 && len(j.batch.Commands) < 2 // nobody else waits, so no timer is needed
 	if q.sweep != nil || q.errand != nil || alone || !s.hasMemoryFor(j) || s.parkedKeys >= s.limits.ParkedKeys ||
-		!s.executor.MayPark(j.batch) || !s.partIsDue(j) || !slices.ContainsFunc(q.jobs, (*job).hasReadyCommand) || !s.runReady(j) {
+		!j.mayPark || !s.partIsDue(j) || !slices.ContainsFunc(q.jobs, (*job).hasReadyCommand) || !s.runReady(j) {
 		return false
 	}
 	s.dequeue(q)
@@ -110,6 +110,9 @@ func (s *Sequencer) resume() {
 }
 
 func (s *Sequencer) resumeJob(j *job) {
+	if s.awaitsProof(j) && !j.changed {
+		return
+	}
 	worthAPart := j.changed && j.rewritten < s.limits.RewrittenBytes
 	switch {
 	case j.awaited == 0 && (j.first() || j.prepared && worthAPart) && s.readyToRun(j):

@@ -7,6 +7,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/engine/schema"
+	"holdout/internal/lognode/logtime"
 	"holdout/internal/logpos"
 	"holdout/internal/voting"
 )
@@ -50,6 +51,10 @@ type job struct {
 
 	refused cluster.PartitionSet // see refuseDisputed
 
+	arrival    logtime.Arrival
+	mayPark    bool // it is a light batch whose commands are all in chains
+	needsProof bool // of its arrival: see proof.go
+
 	unfinished bool        // its last part has left commands parked
 	parked     bool        // it is in queue.parked
 	changed    bool        // more of its commands may be ready than when they were last looked at
@@ -89,7 +94,8 @@ func (s *Sequencer) enqueueBatch(from cluster.Process, b *Listed, size int) {
 		if b.indirect.Sender = b.Sender; b.asOf != 0 && b.asOf >= s.overlay.floor {
 			s.pin = min(s.pin, b.asOf)
 		}
-		s.enqueue(at, &job{queue: q, from: from, batch: engine.Batch(*b.Batch), listed: b, bytes: size})
+		s.enqueue(at, &job{queue: q, from: from, batch: engine.Batch(*b.Batch), listed: b, bytes: size, arrival: b.Arrival, mayPark: b.mayPark, needsProof: b.needsProof})
+		s.proofs.unasked = true
 	}
 }
 

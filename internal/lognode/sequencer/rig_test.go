@@ -14,6 +14,7 @@ import (
 	"holdout/internal/engine/schema"
 	"holdout/internal/format"
 	"holdout/internal/lognode/copies"
+	"holdout/internal/lognode/logtime"
 	"holdout/internal/logpos"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -45,6 +46,7 @@ type rig struct {
 	storeLimit      int // the bytes of values above which a store says TooLarge
 
 	holdLag, holdMargin time.Duration
+	moment              func() logtime.Moment // or nil, if all is proven
 	logged              wire.Logged
 
 	unleased, refusing, frozen bool
@@ -147,10 +149,14 @@ func (r *rig) conditions() Conditions {
 	}
 	routes := r.table.Routes(r.now, nil)
 	routes.Logged = r.logged
+	var moment logtime.Moment
+	if r.moment != nil {
+		moment = r.moment()
+	}
 	return Conditions{
 		Now: r.now, LogTime: epoch + engine.Time(r.now) + r.wallOffset, Format: r.active, Routes: routes,
 		Released: r.released, Admitted: !r.unleased, Frozen: r.frozen, LargestEntry: r.largestEntry, Congested: r.congested, Writable: !r.unleased && !r.frozen,
-		HoldLag: r.holdLag, HoldMargin: r.holdMargin, Gathering: r.gathering,
+		HoldLag: r.holdLag, HoldMargin: r.holdMargin, Gathering: r.gathering, Moment: moment,
 	}
 }
 
