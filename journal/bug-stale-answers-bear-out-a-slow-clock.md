@@ -94,6 +94,6 @@ In commit e421365f, a SET NX that finds its key expired for less than the margin
 
 We had expected each command to wait for one margin at most. But a connection's commands run in order, so the waits add up, and ordinary traffic came close to the deadline of 10 s with no fault at all. That is a worse bug, so we undid it.
 
-Running the command at once and delaying only its reply would not add up. It was not built: it needs a new kind of reply, and on such a connection nearly every payment would still wait for most of a margin. The limit for keys stays.
+Running the command at once and delaying only its reply would not add up. It was not built: it needs a new kind of reply, and on such a connection nearly every payment would still wait for most of a margin. The limit for keys stayed, until [writes came to wait for proof](bug-one-wrong-clock-gives-a-lock-two-holders.md).
 
 Index: time | a leader whose clock slowed while nobody answered set deadlines a second early; why holds get a margin, and commands do not wait for the time

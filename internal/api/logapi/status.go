@@ -66,7 +66,7 @@ type Status struct {
 	Starvation uint8  `json:"starved_percent,omitempty"` // of the last second, for which it was kept from running
 
 	Hedges uint64 `json:"hedges,omitempty"` // fetches that a leader has sent to second copies in its term
-	// ParkedBatches counts the batches that a leader has run in parts in its term, because a store was late.
+	// ParkedBatches counts the batches that a leader has run in parts in its term, because a store was late or a key's lifetime waited for the clocks.
 	ParkedBatches uint64          `json:"parked_batches,omitempty"`
 	Scrub         scrubapi.Status `json:"scrub,omitzero"` // only a leader has it
 }

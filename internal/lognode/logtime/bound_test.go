@@ -148,6 +148,7 @@ func TestALeadersClockThatHasJustGoneWrongEndsNoHoldEarly(t *testing.T) {
 	afterTheLeadersClockWentWrong(t).expectNoHoldEarly("the leader's clock stood, and then raced")
 }
 
+// This is how a key would end by the stamps alone. Only reads go by those.
 func TestALeadersClockThatHasJustGoneWrongEndsNoKeyEarly(t *testing.T) {
 	b := afterTheLeadersClockWentWrong(t)
 	if b.early > earlyAtMost+70*time.Millisecond {

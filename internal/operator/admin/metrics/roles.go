@@ -81,7 +81,7 @@ func (s sink) leader(layout *cluster.Cluster, log *logapi.Status) {
 	s.gauge("cluster_can_lose_regions", "How many more whole regions can be lost, whichever they are, 15 s apart.", float64(log.CanLose()))
 	s.gauge("cluster_writes", "Client writes since the cluster was made.", float64(log.Writes))
 	s.gauge("log_hedged_fetches", "Fetches that it has sent to a second copy in this term, because a store of its site was late.", float64(log.Hedges))
-	s.gauge("log_parked_batches", "Batches that it has run in parts in this term, because a store was late.", float64(log.ParkedBatches))
+	s.gauge("log_parked_batches", "Batches that it has run in parts in this term, because a store was late or a key's lifetime waited for the clocks.", float64(log.ParkedBatches))
 	s.gauge("cluster_id_retention_seconds", "How long settled ids are remembered.", log.IDRetention.Seconds)
 	s.gauge("cluster_id_retention_differing_processes", "Processes whose cluster file has another id_retention.", float64(len(log.IDRetention.Differing)))
 	s.gauge("cluster_posting_retention_seconds", "How long postings are kept.", log.PostingRetention.Seconds)
