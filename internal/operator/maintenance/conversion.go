@@ -14,6 +14,7 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
@@ -24,7 +25,7 @@ import (
 // would not do: a scrub that finds a difference also repairs it, so the next agrees although the converter is wrong.
 
 // ErrLastUnconvertedSite is the refusal that only the operator's request lifts.
-var ErrLastUnconvertedSite = errors.New("it is the last site whose stores can still run release 1.3.0, and so the way back")
+var ErrLastUnconvertedSite = errors.New("no other site has a whole and current copy on stores that can still run release 1.3.0, so this is the way back")
 
 // storeStatuses has those of the stores that answer.
 type storeStatuses map[cluster.Process]storeapi.Status
@@ -39,7 +40,8 @@ func AwaitConversionTurn(ctx context.Context, client *adminrpc.Client, site stri
 			}
 			return status, admin.AskPatiently(ctx, client, p, &status)
 		}))
-		first, err := stores.toCompareBefore(site, evenIfLast)
+		findWayBack := func() error { return stores.findWayBack(ctx, client, site) }
+		first, err := stores.toCompareBefore(site, evenIfLast, findWayBack)
 		if err != nil || first == nil {
 			return err
 		}
@@ -50,7 +52,10 @@ func AwaitConversionTurn(ctx context.Context, client *adminrpc.Client, site stri
 			if err != nil {
 				return err
 			}
-			return vouchesFor(scrubbed.Last, first)
+			if err := vouchesFor(scrubbed.Last, first); err != nil || evenIfLast {
+				return err
+			}
+			return findWayBack() // again, since a scrub can take hours
 		}
 		why := fmt.Errorf("%s has %d partitions to convert; see its log and its free space if that takes long", first[converting], stores[first[converting]].Unconverted)
 		if !told {
@@ -71,22 +76,50 @@ func sitesOf(stores []cluster.Process) string {
 }
 
 // toCompareBefore lists the converted stores that a scrub must vouch for before a site is converted.
-func (stores storeStatuses) toCompareBefore(site string, evenIfLast bool) (converted []cluster.Process, err error) {
-	oldSites := map[string]bool{}
+func (stores storeStatuses) toCompareBefore(site string, evenIfLast bool, findWayBack func() error) (converted []cluster.Process, err error) {
+	converts := false
 	for _, p := range slices.Sorted(maps.Keys(stores)) {
-		if !stores[p].AccountFiles {
-			oldSites[p.Place()] = true
-		} else if p.Place() != site {
+		if p.Place() == site {
+			converts = converts || !stores[p].AccountFiles
+		} else if stores[p].AccountFiles {
 			converted = append(converted, p)
 		}
 	}
-	switch {
-	case !oldSites[site]:
+	if !converts {
 		return nil, nil
-	case len(oldSites) == 1 && !evenIfLast:
-		return nil, ErrLastUnconvertedSite
+	}
+	if !evenIfLast {
+		if err := findWayBack(); err != nil {
+			return nil, err
+		}
 	}
 	return converted, nil
+}
+
+// findWayBack gives the stores of the other sites a moment to reach what the leader has released by now.
+func (stores storeStatuses) findWayBack(ctx context.Context, client *adminrpc.Client, site string) error {
+	const catchUpWithin = 3 * time.Second
+	_, leader, err := admin.AskLeader(ctx, client)
+	if err != nil {
+		return err
+	}
+	return keepTrying(ctx, catchUpWithin, func(ctx context.Context) error {
+		return stores.requireWayBack(site, admin.StocksBy(ctx, client, storeapi.Inventory), leader.Voting.Released.Index)
+	})
+}
+
+// requireWayBack fails unless some other site has every partition, as of an index or later, on unconverted stores.
+func (stores storeStatuses) requireWayBack(site string, stocks map[cluster.Process]storeapi.Stock, current logpos.Index) error {
+	unconverted := map[string]cluster.PartitionSet{}
+	for p, status := range stores {
+		if stock := stocks[p]; !status.AccountFiles && p.Place() != site && stock.Applied >= current {
+			unconverted[p.Place()] = unconverted[p.Place()].Union(stock.Partitions)
+		}
+	}
+	if !slices.Contains(slices.Collect(maps.Values(unconverted)), cluster.AllPartitions()) {
+		return ErrLastUnconvertedSite
+	}
+	return nil
 }
 
 func vouchesFor(pass scrubapi.Pass, converted []cluster.Process) error {

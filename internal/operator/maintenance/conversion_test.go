@@ -11,8 +11,14 @@ import (
 )
 
 func TestEachLaterSiteAwaitsAScrubAndTheLastOneARequest(t *testing.T) {
+	const current = 100
+	var first cluster.PartitionSet
+	first.Add(0)
+	last := fmt.Sprint("[] ", ErrLastUnconvertedSite)
 	for _, c := range []struct {
-		stores, site string // a capital letter is a converted store of that site
+		// A capital letter is a converted store of that site. With < or > it has only the first partition or the others,
+		// with - it is behind, and with ! it is out of service.
+		stores, site string
 		evenIfLast   bool
 		want         string
 	}{
@@ -21,17 +27,36 @@ func TestEachLaterSiteAwaitsAScrubAndTheLastOneARequest(t *testing.T) {
 		{"A A b c", "b", false, "[a/store-0 a/store-1] <nil>"},
 		{"A b c", "witness", false, "[] <nil>"},
 		{"A B c d", "c", false, "[a/store-0 b/store-1] <nil>"},
-		{"A B c", "c", false, fmt.Sprint("[] ", ErrLastUnconvertedSite)},
+		{"A B c", "c", false, last},
+		{"A b c< c>", "b", false, "[a/store-0] <nil>"},
+		{"A b c>", "b", false, last},
+		{"A b c< C>", "b", false, last},
+		{"A b c< d>", "b", false, last},
+		{"A b c-", "b", false, last},
+		{"A b c!", "b", false, last},
+		{"A b c-", "b", true, "[a/store-0] <nil>"},
 		{"A B c", "c", true, "[a/store-0 b/store-1] <nil>"},
 		{"A b", "b", true, "[a/store-0] <nil>"},
 		{"A B C", "c", false, "[] <nil>"},
 	} {
-		stores := storeStatuses{}
-		for i, letter := range strings.Fields(c.stores) {
-			site := strings.ToLower(letter)
-			stores[cluster.Process(fmt.Sprint(site, "/store-", i))] = storeapi.Status{AccountFiles: site != letter}
+		stores, stocks := storeStatuses{}, map[cluster.Process]storeapi.Stock{}
+		for i, word := range strings.Fields(c.stores) {
+			site, stock := strings.ToLower(word[:1]), storeapi.Stock{Applied: current, Partitions: cluster.AllPartitions()}
+			switch word[1:] {
+			case "<":
+				stock.Partitions = first
+			case ">":
+				stock.Partitions = stock.Partitions.Without(first)
+			case "-":
+				stock.Applied--
+			case "!":
+				stock = storeapi.Stock{}
+			}
+			name := cluster.Process(fmt.Sprint(site, "/store-", i))
+			stores[name], stocks[name] = storeapi.Status{AccountFiles: site != word[:1]}, stock
 		}
-		if converted, err := stores.toCompareBefore(c.site, c.evenIfLast); fmt.Sprintln(converted, err) != c.want+"\n" {
+		converted, err := stores.toCompareBefore(c.site, c.evenIfLast, func() error { return stores.requireWayBack(c.site, stocks, current) })
+		if fmt.Sprintln(converted, err) != c.want+"\n" {
 			t.Errorf("%+v gave %v, %v", c, converted, err)
 		}
 	}
