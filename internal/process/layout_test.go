@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/recovery"
 )
 
 func TestAFolderKeepsTheNewestLayout(t *testing.T) {
@@ -72,6 +74,48 @@ func TestAFolderKeepsTheBackupThatItWasMadeFor(t *testing.T) {
 		}
 		if err == nil {
 			f.Close()
+		}
+	}
+}
+
+func TestGoingBackToBeforeARecoveryFindsTheLastLayoutOfThatEra(t *testing.T) {
+	old := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 2, 7000)
+	moved := old.Clone()
+	moved.Version, moved.Sites[1].Copies = 7, 2
+	moved.Sites[1].Deal()
+	end := logpos.Position{Term: 1, Index: 5}
+	recovered := old.InEra(recovery.Era{Number: 101, Founder: 1, End: end, Kept: []recovery.Stretch{{Term: end.Term, Index: end.Index}}})
+
+	for _, byFile := range []bool{false, true} {
+		dir := t.TempDir()
+		run := func(file *cluster.Cluster, told ...*cluster.Cluster) uint64 {
+			cfg := Config{Layout: cluster.NewLive(file), Self: "chi/store-0", Dir: dir, Logger: slog.New(slog.DiscardHandler)}
+			f, err := cfg.OpenFolder(cluster.RoleStore)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer f.Close()
+			for _, c := range told {
+				if err := cfg.Layout.Adopt(c); err != nil {
+					t.Fatal(err)
+				}
+			}
+			return cfg.Layout.Current().Version
+		}
+		if byFile {
+			run(old, moved)
+			run(recovered)
+		} else {
+			run(old, moved, recovered)
+		}
+		if got := run(old); got != recovered.Version {
+			t.Errorf("an old file alone took the process back to layout %d", got)
+		}
+		if err := os.Remove(filepath.Join(dir, layoutFile)); err != nil {
+			t.Fatal(err)
+		}
+		if got := run(old); got != moved.Version {
+			t.Errorf("it went back to layout %d, want %d (it heard of the recovery by a file: %v)", got, moved.Version, byFile)
 		}
 	}
 }

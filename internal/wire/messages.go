@@ -314,6 +314,8 @@ type Apply struct {
 	TrueBase logpos.Index
 	// WritesLate repeats what some gateway has said in its last Hello. Since format.Fifth.
 	WritesLate bool
+	// NoLostLog tells a store that is still before the era that no forced recovery has left a log aside at its site. Since format.Sixth.
+	NoLostLog bool
 }
 
 func (m *Apply) fields(f *codec.Fields) {
@@ -323,6 +325,7 @@ func (m *Apply) fields(f *codec.Fields) {
 	codec.UintField(f, 4, &m.Repaired)
 	codec.UintField(f, 5, &m.TrueBase)
 	codec.BoolField(f, 6, &m.WritesLate)
+	codec.BoolField(f, 7, &m.NoLostLog)
 }
 
 // Applied is one log entry as a store sees it.

@@ -46,6 +46,8 @@ type Feeder struct {
 	Stores  *Stores
 	Decoded *Decoded
 	World   World
+
+	NoLostLog bool // the log's folder has no log that a forced recovery gave up
 }
 
 // Run runs a feed for each store that the layout gives the own site. A
@@ -105,6 +107,7 @@ func (s *Feeder) runFeed(ctx context.Context, store cluster.Process) error {
 			apply.For = f.report.Start
 			apply.FewVoters = progress.Voters < redundantVoters
 			apply.WritesLate = layout.Format >= format.Fifth && s.World.WritesAreLate(now)
+			apply.NoLostLog = layout.Format >= format.Sixth && s.NoLostLog && f.report.Applied.Term.Era() < layout.Era.Number
 			apply.Unwanted = s.World.Unwanted()
 			s.World.Send(store, transport.Bulk, apply)
 			if len(apply.Entries) > 0 && f.sent.Index < progress.Released {

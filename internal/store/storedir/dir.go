@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -71,6 +72,17 @@ const LostPreviousSuffix = "-previous"
 func (s Dir) Lost(now time.Time) string {
 	return s.Files.PathJoin(s.Root, "lost-"+now.UTC().Format("20060102T150405.000"))
 }
+
+// CopyFromBefore is the path of a copy of the database as it was when an era began.
+func (s Dir) CopyFromBefore(era uint64, now time.Time) string { return s.Lost(now) + beforeEra(era) }
+
+// HasCopyFromBefore reports whether there is such a copy.
+func (s Dir) HasCopyFromBefore(era uint64) bool {
+	names, _ := s.Files.List(s.Root)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, beforeEra(era)) })
+}
+
+func beforeEra(era uint64) string { return "-before-" + strconv.FormatUint(era, 10) }
 
 // MakePrevious renames the current database, and deletes its checkpoints if a new database could not begin beside them.
 func (s Dir) MakePrevious() error {
