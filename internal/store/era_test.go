@@ -12,14 +12,19 @@ import (
 	"holdout/internal/logpos"
 	"holdout/internal/store/db"
 	"holdout/internal/store/keyspace"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/recovery"
 	"holdout/internal/wire"
 )
 
 // recoverAt has the rig's layout begin an era that keeps the log up to a position.
-func (r *rig) recoverAt(end logpos.Position) {
+func (r *rig) recoverAt(end logpos.Position) { r.recoverOn("one", end) }
+
+// recoverOn is recoverAt for the site that founds the era. Its number is 100 and that site's host.
+func (r *rig) recoverOn(site string, end logpos.Position) {
+	host := r.cluster.HostOf(site)
 	kept := []recovery.Stretch{{Term: end.Term, Index: end.Index, Mark: end.Mark, Committed: true}}
-	r.cluster = r.cluster.InEra(recovery.Era{Number: 101, Founder: 1, End: end, Kept: kept})
+	r.cluster = r.cluster.InEra(recovery.Era{Number: 100 + uint64(host), Founder: protocol.ID(host), End: end, Kept: kept})
 }
 
 func TestAStoreAheadOfARecoveryIsSetAsideBeforeItAnswers(t *testing.T) {

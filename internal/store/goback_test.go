@@ -8,18 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/lab/simtest"
-	"holdout/internal/logpos"
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/storedir"
-	"holdout/internal/voting/recovery"
 	"holdout/internal/wire"
 )
-
-// recoverElsewhereAt is recoverAt for an era that the third site founds.
-func (r *rig) recoverElsewhereAt(end logpos.Position) {
-	kept := []recovery.Stretch{{Term: end.Term, Index: end.Index, Mark: end.Mark, Committed: true}}
-	r.cluster = r.cluster.InEra(recovery.Era{Number: 103, Founder: 3, End: end, Kept: kept})
-}
 
 func (s *running) lostFolders() []string {
 	names, _ := s.Dir.Files.List(s.dir)
@@ -62,7 +54,7 @@ func TestAStoreThatCrashedBeforeTheForkCanGoBackToWhatFollowedIt(t *testing.T) {
 				disk = s.crash()
 			}
 
-			r.recoverElsewhereAt(fork)
+			r.recoverOn("three", fork)
 			r.restartLog("one")
 			s = s.restartOn(disk)
 			if !onlyInLog { // the redo log alone is reason enough
@@ -93,7 +85,7 @@ func TestNoCopyFromBeforeARecoveryStaysAtASiteThatGaveUpNothing(t *testing.T) {
 		r.Churn(20)
 		s := r.start("one/store-0")
 		disk := s.crashAfterFlush()
-		r.recoverElsewhereAt(s.databases.Current().Applied().Position)
+		r.recoverOn("three", s.databases.Current().Applied().Position)
 		r.restartLog("one")
 		s = s.restartOn(disk)
 		if len(s.lostFolders()) != 1 {

@@ -404,10 +404,10 @@ func testAStoreGoesBackOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 	end, shares := l.plan([]*running{s, stores[1].restartOn(behind)})
 	other := end
 	other.Writes++
-	if s.align(t.Context(), storeapi.Alignment{Share: shares[s.self], Era: 101, To: other, Excesses: nil}) == nil {
+	if s.align(t.Context(), storeapi.Alignment{Share: shares[s.self], Era: 102, To: other, Excesses: nil}) == nil {
 		t.Fatal("it goes back to a position of another history")
 	}
-	if err := s.align(t.Context(), storeapi.Alignment{Share: shares[s.self], Era: 101, To: end, Excesses: nil}); err != nil {
+	if err := s.align(t.Context(), storeapi.Alignment{Share: shares[s.self], Era: 102, To: end, Excesses: nil}); err != nil {
 		t.Fatal(err)
 	}
 	s = s.restartOn(s.crash())
@@ -418,7 +418,7 @@ func testAStoreGoesBackOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 	if _, err := (storedir.Dir{Files: halfway, Root: s.dir}).KeepForOperator(time.Unix(0, 0)); err != nil {
 		t.Fatal(err)
 	}
-	l.recoverAt(logpos.Position{Term: end.Term, Index: end.Index})
+	l.recoverOn("two", logpos.Position{Term: end.Term, Index: end.Index})
 	l.restartLog("two")
 	for _, disk := range []*vfs.MemFS{left, halfway} {
 		for range 2 {
