@@ -18,6 +18,15 @@ Each partition counts at the best voter's store that serves it. So one slow site
 
 The report counts only what a checkpoint leads to. A redo log that was paused for want of room, or has a gap for another reason, thus holds writes back until there is a checkpoint past the gap. The store hurries a flush and that checkpoint.
 
+One client paid about 60 times a second on the real programs, and `strace` delayed the store's syncs for 40 s. Each row is one run, on a busy machine.
+
+| sync | lost | slowest payment |
+|---|---|---|
+| 500 ms | 0.5 s | 0.07 s |
+| 1 s | 0.8 s | 1.3 s |
+| 2.5 s | one payment | 7.4 s |
+| 6 s | one payment | 21 s |
+
 **Options that we did not take.** None of them was built.
 
 | option | why not |
@@ -29,11 +38,12 @@ The report counts only what a checkpoint leads to. A redo log that was paused fo
 **Cost.** With syncs of over about 1.3 s, or a disk that cannot carry the redo log, writes at the last voter stop and go. Reads go on, unless they are behind a write on their connection. A site that becomes the last voter takes no write until its redo logs have caught up.
 Of running stores, one that is over 0.75 s ahead of its neighbour now goes back by its checkpoint, where 1.15 s was within its memory.
 
-**What the bound leaves out.**
+**A second crash.** We found one more way past the bound by reading. A store that had restarted gave up its redo log beyond the last flush, and wrote it again as the log replayed. A second crash meanwhile, with the loss of the log, went back by up to 30 s.
+The store now [keeps that tail](../internal/store/checkpoint/tail.go) for as long as the log sends the same entries. Every flush must end where a run of the redo log does, so until then segments [end only there](../internal/store/mvcc/runends.go). A replay also writes no redo log any more.
+We did not build the simpler way, which is to accept a flush within a run. An earlier binary takes such a run for one of a history that was given up.
 
-- A store that is short of space does not hold the leader back. Only deletions run then, and they must, although the redo log may have been given up for its room.
-- A store that has restarted logs again from its last flush. Until it has replayed the log, a second crash that takes the log too leaves it that far back.
+**What the bound leaves out.** A store that is short of space does not hold the leader back. Only deletions run then, and they must, although the redo log may have been given up for its room.
 
-**Tests.** `TestSlowSyncsOfTheRedoLogDoNotAddUp`, `TestAStoreReportsNothingPastAGapInItsRedoLogAndClosesItSoon`, `TestWritesWaitBeforeTheRedoLogsLackThreeSecondsOfThem`, `TestANewLeaderCountsTheAgeOfTheWritesThatItInherits` and `TestEachPartitionIsLoggedAsFarAsTheBestVoterHasIt`.
+**Tests.** `TestSlowSyncsOfTheRedoLogDoNotAddUp`, `TestAStoreReportsNothingPastAGapInItsRedoLogAndClosesItSoon`, `TestAStoreThatCrashesAgainWhileItReplaysKeepsWhatItHadLogged`, `TestWritesWaitBeforeTheRedoLogsLackThreeSecondsOfThem`, `TestANewLeaderCountsTheAgeOfTheWritesThatItInherits` and `TestEachPartitionIsLoggedAsFarAsTheBestVoterHasIt`.
 
 Index: the last copy | slow syncs made a forced recovery lose 75 s; the redo log now syncs once for all that is due, and writes wait for it

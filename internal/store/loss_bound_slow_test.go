@@ -100,3 +100,52 @@ func TestAStoreReportsNothingPastAGapInItsRedoLogAndClosesItSoon(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreThatCrashesAgainWhileItReplaysKeepsWhatItHadLogged(t *testing.T) {
+	for name, secondLoss := range map[string]func(*ledger, []*running){
+		"it crashes": func(l *ledger, stores []*running) { l.loseLog(stores, func() int { return 0 }) },
+		"it runs on": func(l *ledger, stores []*running) { l.log("two").silent.Store(true); time.Sleep(time.Second) },
+	} {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
+			l := newLedger(t, 500, time.Hour)
+			l.BeginTerm(3, 77)
+			flushed := l.work(2)
+			stores := l.startWithoutFlushes("two")
+			l.work(20)
+			logged := l.workUntilLogged(stores)
+			l.tuning.FlushEvery = 100 * time.Millisecond
+			for i, s := range stores {
+				disk, through := s.crash(), flushed+(logged-flushed)*logpos.Index(2-i)/3
+				l.log("two").end.Store(uint64(flushed))
+				stores[i] = s.restartOn(disk)
+				for index := flushed; index <= through; index++ { // slowly, so that segments end on the way
+					l.log("two").end.Store(uint64(index))
+					time.Sleep(20 * time.Millisecond)
+				}
+				l.eventually("it has flushed a part again", func() bool { r := stores[i].report(); return r.Applied.Index == through && r.Flushed > flushed })
+				time.Sleep(time.Second)
+			}
+			secondLoss(l, stores)
+			if end := l.recoverFrom(stores); end != logged {
+				t.Fatalf("they go on from index %d, and had logged %d", end, logged)
+			}
+			l.expectSiteAt(stores, logged)
+		}))
+	}
+}
+
+func TestTheRedoLogLeadsOnFromItsTailAfterAReplay(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		l := newLedger(t, 500, time.Hour)
+		l.BeginTerm(3, 77)
+		l.work(2)
+		stores := l.startWithoutFlushes("two")
+		for range 3 {
+			l.work(20)
+			for i, s := range stores {
+				stores[i] = s.restartOn(s.crash())
+			}
+		}
+		l.expectNothingLoggedIsLost(stores)
+	})
+}

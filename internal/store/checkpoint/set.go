@@ -64,7 +64,9 @@ type Set struct {
 	redoFiles   []*redoFile  // likewise; they do not overlap
 
 	// opened is where the database was opened, for as long as the redo files may go on past that. See CutTail.
+	// It moves on while the log sends the same entries again.
 	opened *db.AppliedState
+	tail   []logpos.Position // see tailEnds
 	// gapThrough ends the last gap in the redo log. What follows is of no use until there is a checkpoint from there on.
 	gapThrough logpos.Index
 
@@ -135,6 +137,8 @@ func loadSet(d *db.DB) *Set {
 	} else if !s.LeadsTo(storeapi.Share{At: flushed.Index}) {
 		s.noteGapThrough(flushed.Index) // release 1.2.0 leaves such gaps
 	}
+	s.tail = s.tailEnds()
+	d.EndSegmentsAt(s.tail)
 	return s
 }
 
@@ -211,7 +215,8 @@ func (set *Set) CutTail() {
 		}
 		return false
 	})
-	set.opened = nil
+	set.opened, set.tail = nil, nil
+	set.db.EndSegmentsAt(nil)
 }
 
 func (s *Set) readLabel(name string) (Checkpoint, bool) {

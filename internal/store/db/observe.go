@@ -60,6 +60,9 @@ func (d *DB) KeepInMemoryAfter(i logpos.Index) bool { return d.buffer.KeepAt(i) 
 // WriteOnlyThrough keeps the entries after an index off the disk, even if the store must then stop following the log. Zero ends that.
 func (d *DB) WriteOnlyThrough(i logpos.Index) { d.buffer.SetBarrier(i) }
 
+// EndSegmentsAt has every flush end at one of some positions, until the last of them has been applied. Nil undoes that.
+func (d *DB) EndSegmentsAt(ends []logpos.Position) { d.buffer.EndSegmentsAt(ends) }
+
 // KeepableFrom is the lowest state that KeepInMemoryAfter accepts.
 func (d *DB) KeepableFrom() AppliedState { return d.buffer.SealedThrough() }
 

@@ -44,6 +44,7 @@ func (d *DB) Realign(a storeapi.Alignment, end logpos.Position) error {
 // FlushAt writes the entries up to an index to the disk, and keeps all later ones in memory.
 func (d *DB) FlushAt(ctx context.Context, at logpos.Index) error {
 	d.buffer.KeepAt(at)
+	d.buffer.EndSegmentsAt(nil)
 	d.buffer.PauseAging(false)
 	for d.CommittedIndex() < at && d.closing.Err() == nil && d.Quarantined() == nil && clock.Sleep(ctx, storeconf.PollEvery) {
 	}

@@ -43,6 +43,7 @@ type Buffer struct {
 	// The first segments are sealed, and end at sealedThrough, which is never below floor.
 	sealed        int
 	sealedThrough AppliedState
+	runs          runEnds
 	// kept, unless zero, is an index that sealedThrough does not pass while there is room: see KeepAt.
 	kept atomic.Uint64
 	// barrier, unless zero, is an index that sealedThrough does not pass even if the buffer is full. KeepAt overrules it.
@@ -119,6 +120,7 @@ func (buf *Buffer) Add(now time.Duration, e *expanded.Records, fed cluster.Parti
 	}
 	times.Time, times.Uptime = max(buf.applied.Time, e.Time), max(buf.applied.Uptime, e.Uptime)
 	buf.applied = AppliedState{e.Position, times, max(buf.applied.Writes, e.Writes)}
+	buf.runs.pass(e.Position)
 
 	if next == nil && buf.open == nil { // it was sealed just now
 		next = newSegment(now, segmentSize{})
@@ -138,9 +140,9 @@ func (buf *Buffer) Add(now time.Duration, e *expanded.Records, fed cluster.Parti
 // allocation of megabytes can be made to help the collector first, and every fetch would wait.
 func (buf *Buffer) nextSegment(now time.Duration) *Segment {
 	buf.mu.RLock()
-	open := buf.open // only the caller changes its contents
+	needed := buf.open == nil || buf.hasHadItsShare(now, buf.open)
 	buf.mu.RUnlock()
-	if open == nil || buf.hasHadItsShare(now, open) {
+	if needed {
 		select {
 		case spare := <-buf.spares:
 			return spare.successor(now, buf.lastSize)
@@ -152,6 +154,9 @@ func (buf *Buffer) nextSegment(now time.Duration) *Segment {
 }
 
 func (buf *Buffer) hasHadItsShare(now time.Duration, open *Segment) bool {
+	if at := buf.applied.Index; at == buf.runs.last || buf.runs.isWithinOne(at) {
+		return at == buf.runs.last
+	}
 	return now-open.born >= buf.Keep/segmentsPerBuffer || open.UsedBytes() >= buf.MaxBytes/segmentsPerBuffer
 }
 
@@ -177,7 +182,8 @@ func (buf *Buffer) Seal(now, trail time.Duration, everything bool) *Segment {
 		return nil
 	}
 	keeps := kept != 0 && kept >= buf.sealedThrough.Index && kept < seg.Last().Index && (everything || bytesOf(rest) < buf.MaxBytes)
-	if keeps && kept == buf.sealedThrough.Index {
+	endsWithinRun := keeps && kept < buf.runs.last || seg == buf.open && buf.runs.isWithinOne(buf.applied.Index) && bytesOf(rest) < buf.MaxBytes
+	if keeps && kept == buf.sealedThrough.Index || endsWithinRun {
 		return nil
 	}
 	if seg == buf.open {
