@@ -89,13 +89,31 @@ func (h *history) linearizable() bool {
 			operations = append(operations, porcupine.Operation{Input: op, Call: int64(op.called), Return: int64(end)})
 		}
 	}
-	return porcupine.CheckOperations(register, operations)
+	return porcupine.CheckOperations(registerFor(operations), operations)
 }
 
-var register = porcupine.Model{
-	Init: func() any { return uint64(0) },
-	Step: func(state, input, _ any) (bool, any) {
-		op := input.(*operation)
-		return op.write || op.value == state, op.value
-	},
+// registerFor gives a register that takes a write only once every read of its present value has been placed.
+// No value is written twice, so every valid order does that anyway. Porcupine then sees a wrong choice at once,
+// and does not first try each subset of the writes that piled up in a stall.
+func registerFor(operations []porcupine.Operation) porcupine.Model {
+	type register struct {
+		value     uint64
+		readsLeft int
+	}
+	reads := map[uint64]int{}
+	for _, each := range operations {
+		if op := each.Input.(*operation); !op.write {
+			reads[op.value]++
+		}
+	}
+	return porcupine.Model{
+		Init: func() any { return register{0, reads[0]} },
+		Step: func(state, input, _ any) (bool, any) {
+			now, op := state.(register), input.(*operation)
+			if op.write {
+				return now.readsLeft == 0, register{op.value, reads[op.value]}
+			}
+			return op.value == now.value, register{now.value, now.readsLeft - 1}
+		},
+	}
 }

@@ -1,8 +1,11 @@
 package votingsim
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/anishathalye/porcupine"
 
 	"holdout/internal/logpos"
 )
@@ -41,5 +44,34 @@ func TestHistoryChecks(t *testing.T) {
 				t.Errorf("by versions %v, by Porcupine %v; want %v", ok, h.linearizable(), test.linearizable)
 			}
 		})
+	}
+}
+
+func TestTheRegisterThatCountsReadsJudgesAsAPlainOneDoes(t *testing.T) {
+	plain := porcupine.Model{
+		Init: func() any { return uint64(0) },
+		Step: func(state, input, _ any) (bool, any) {
+			op := input.(*operation)
+			return op.write || op.value == state, op.value
+		},
+	}
+	dice, verdicts := rand.New(rand.NewPCG(1, 2)), map[bool]int{}
+	for range 5000 {
+		var operations []porcupine.Operation
+		writes := 1 + dice.Uint64N(4)
+		for n := range writes + dice.Uint64N(6) {
+			op, called := &operation{write: n < writes, value: n + 1}, dice.Int64N(10)
+			if !op.write {
+				op.value = dice.Uint64N(writes + 1)
+			}
+			operations = append(operations, porcupine.Operation{Input: op, Call: called, Return: called + dice.Int64N(8)})
+		}
+		want := porcupine.CheckOperations(plain, operations)
+		if verdicts[want]++; porcupine.CheckOperations(registerFor(operations), operations) != want {
+			t.Fatalf("the plain register says %v of %+v", want, operations)
+		}
+	}
+	if min(verdicts[true], verdicts[false]) < 1000 {
+		t.Errorf("the histories were too one-sided: %v", verdicts)
 	}
 }
