@@ -2,6 +2,7 @@ package backuprepo
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"holdout/internal/engine"
@@ -45,8 +46,8 @@ func TestAStrippedSnapshotIsRestoredOnlyWithTheLogAfterIt(t *testing.T) {
 	}
 	w.advance(5)
 	w.expectRestore("latest", w.Last().Index)
-	if done := w.prune(PruneOptions{Now: w.now}); done.Snapshots != 0 {
-		t.Errorf("it has replaced the sound snapshot: %+v", done)
+	if done, err := w.reader().Prune(t.Context(), PruneOptions{Now: w.now}); err != nil || done.Snapshots != 0 || !strings.Contains(done.Why, "release 1.3.0") {
+		t.Errorf("a prune gives %+v, %v", done, err)
 	}
 }
 
