@@ -23,7 +23,7 @@ const (
 	// maxWriteBackBytes bounds the time for which a write-back keeps the writer busy, to about a second.
 	maxWriteBackBytes = 384 << 20
 	// programBytes is for the code and the threads, which are resident too.
-	programBytes = 32 << 20
+	programBytes = 56 << 20
 	// leastCachesBytes is what the caches keep where the above would leave them
 	// nothing. So a budget below 256 MiB is not kept.
 	leastCachesBytes = 96 << 20

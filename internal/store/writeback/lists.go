@@ -76,11 +76,17 @@ func (l *Lists) Successor() *Lists {
 	return next
 }
 
+// largeWriteBytes on average are so few writes that the next ones will go to other shards, and inherited memory would lie idle.
+const largeWriteBytes = 16 << 10
+
 // inherit leaves the lists that were mostly empty to the collector, so that the memory follows the load.
 // Any other new list begins at the size of the old one. Growing to that would copy it four times over.
 func (l *Lists) inherit() {
 	previous := l.previous
 	l.previous = nil
+	if previous.bytes > int64(previous.count)*largeWriteBytes {
+		return
+	}
 	isRead := previous.snapshots.Load() > 0
 	for i, old := range previous.lists {
 		if !isRead && 2*len(old) > cap(old) {
