@@ -295,17 +295,19 @@ func TestAnswersThatAreAlwaysLateStillProveThatNoHoldIsOverdue(t *testing.T) {
 }
 
 func TestALateAnswerNeverPassesOverAHoldThatIsDue(t *testing.T) {
-	s, made := afterAnOutage(t, "h"), 0
-	s.farStores(500*time.Millisecond, 10*time.Second, func() {
-		if made++; made%7 == 0 && made < 300 {
-			s.send(s.batch(fmt.Sprintf("HOLD h%d carol bob 1 EX %d", made, 1+made%3)))
-		}
-		for key, e := range s.stateAt(s.last()) {
-			if logentry.Urgent(e) && e.Due <= s.seq.swept.lowest {
-				t.Fatalf("%s is open and due at %d, though all holds have ended through %d", key, e.Due, s.seq.swept.lowest)
+	s, ticks := afterAnOutage(t, "h"), 0
+	for _, delay := range []time.Duration{900 * time.Millisecond, TickEvery, 500 * time.Millisecond, TickEvery} {
+		s.farStores(delay, 4*time.Second, func() {
+			if ticks++; ticks%7 == 0 {
+				s.send(s.batch(fmt.Sprintf("HOLD h%d carol bob 1 EX %d", ticks, 1+ticks%3)))
 			}
-		}
-	})
+			for key, e := range s.stateAt(s.last()) {
+				if logentry.Urgent(e) && e.Due <= s.seq.swept.lowest {
+					t.Fatalf("%s is open and due at %d, though all holds have ended through %d", key, e.Due, s.seq.swept.lowest)
+				}
+			}
+		})
+	}
 	if s.seq.holdsMayBeOverdue() {
 		t.Error("holds may still be overdue")
 	}
