@@ -17,6 +17,7 @@ Index: backups | a manifest has the log's lineage, and what the repository canno
 - Each manifest now has the log's lineage, and each kept list the last 64 terms of it. A source behind a hole is true if that contains its position. If it is ruled out, only the postings that it shares with a true list count, or those before a known fork.
 - If the log goes on in a later era, the postings end before that era's first entry, and the cursors prove the rest. After any other gap that no snapshot follows, they are true only if one leader made both sides.
 - All else is *unproven*: `backup list` says so, and an export or a seal refuses it. `--unproven` is there because the cluster may be gone, and years of postings must not become unreadable. It still leaves out what is known to be given up.
+- If two sources have one cursor, one that is ruled out comes last. A model that tested this fix found such twins after a recovery during an import. No posting is dated after a fork any more, but old disks make no fork.
 - A hole begins at the snapshot's `ClosedUntil`, which no later posting can precede.
 
 | option | verdict |

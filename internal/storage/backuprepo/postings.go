@@ -76,9 +76,10 @@ type search struct {
 	lists []*postingList // newest first, and without the layers that a newer one has
 	found []source
 
-	newest     logpos.History    // the latest that is known to be true, or zero
-	doubtedEnd posting.Cursor    // End, if the log may have gone on without it
-	forks      map[uint64]uint64 // by era: the first number that it has used again
+	newest         logpos.History    // the latest that is known to be true, or zero
+	newestSnapshot Position          // the log after it is ahead of newest, and yet true
+	doubtedEnd     posting.Cursor    // End, if the log may have gone on without it
+	forks          map[uint64]uint64 // by era: the first number that it has used again
 }
 
 // Postings finds the postings that the repository has.
@@ -96,7 +97,7 @@ func (r *Repository) Postings(ctx context.Context, o PostingsOptions) (*Postings
 	if err != nil {
 		return nil, err
 	}
-	s := &search{Postings: &Postings{repository: r, End: top.reach.Cursor, closedUntil: top.reach.Cursor.Time, beyond: top.beyond, readsAll: o.AcceptUnproven}, PostingsOptions: o, forks: map[uint64]uint64{}}
+	s := &search{Postings: &Postings{repository: r, End: top.reach.Cursor, closedUntil: top.reach.Cursor.Time, beyond: top.beyond, readsAll: o.AcceptUnproven}, PostingsOptions: o, newestSnapshot: top.snapshot.Position, forks: map[uint64]uint64{}}
 	gaps, err := s.readLists(ctx, snapshots, top.snapshot)
 	if err == nil && o.Read {
 		var end *Point
@@ -252,7 +253,7 @@ func (s *search) choose(ctx context.Context) error {
 			covering = append(covering, rest[0])
 		}
 		covering = slices.DeleteFunc(covering, func(c source) bool { return c.Previous.Number >= s.Before.Number })
-		chosen, err := s.sourceOf(ctx, s.Before, covering)
+		chosen, err := s.sourceOf(ctx, j, s.Before, covering)
 		if err == nil && chosen.isEmpty() {
 			chosen, err = s.sourceBehindHole(ctx, j, s.Before)
 		}
@@ -275,11 +276,20 @@ func (s *search) choose(ctx context.Context) error {
 
 // sourceOf gives the best source that has a posting, cut so that it ends there. It is empty if there is none.
 // A layer is cheaper to read than the log, and a later snapshot may have replaced what was damaged.
-func (s *search) sourceOf(ctx context.Context, last posting.Cursor, covering []source) (best source, err error) {
+// One of a history that was given up comes last, since an import that is sent again can have the same cursors.
+func (s *search) sourceOf(ctx context.Context, j *judge, last posting.Cursor, covering []source) (best source, err error) {
 	slices.SortStableFunc(covering, func(a, b source) int {
 		return cmp.Or(cmp.Compare(min(len(b.pieces), 1), min(len(a.pieces), 1)), b.of.Compare(a.of))
 	})
+	var likely, givenUp []source
 	for _, c := range covering {
+		if c.of.Compare(s.newestSnapshot) < 0 && j.rulesOut(j.historyOf(c).End) {
+			givenUp = append(givenUp, c)
+		} else {
+			likely = append(likely, c)
+		}
+	}
+	for _, c := range append(likely, givenUp...) {
 		if last.Time < c.FirstTime || last.Time > c.Last.Time || c.Last.Number == last.Number && c.Last != last {
 			continue
 		}

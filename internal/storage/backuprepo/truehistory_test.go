@@ -116,3 +116,20 @@ func TestAPeriodBeforeAHoleIsRefusedIfClocksThatWereSetBackCouldReachIt(t *testi
 	_, _, err := w.postings().Period(t.Context(), time.Time{}, time.UnixMilli(int64(made.PostingTime+1)))
 	expectError(t, err, "hole")
 }
+
+// Old disks make no fork, so an import that is sent again after them has the same cursors.
+func TestOfTwoPostingsWithOneCursorTheTrueOneIsRead(t *testing.T) {
+	lost, w := newFork(t)
+	lost.now = w.now.Add(300 * time.Millisecond)
+	lost.run("OPEN dated 500")
+	lost.snapshot(DraftOptions{Full: true})
+	w.Elect(w.Term + 50)
+	w.run()
+	w.snapshot(DraftOptions{Full: true})
+	w.archived = w.Last().Index
+	w.run("OPEN dated 50")
+	if w.archive(w.archived); w.Last().LastPosting() != lost.Last().LastPosting() {
+		t.Fatal("the cursors differ")
+	}
+	w.expectPostings(1, w.Last().Postings)
+}
