@@ -2,7 +2,7 @@
 
 [A later check](limits-checked.md) says which part of this is a limit of the fault model, and which is still a bug.
 
-**Fixed** for full and slow disks at the last voter. Stores whose past was damaged or removed are still refused: see [what is open](#what-is-open).
+**Open** for stores whose past is damaged or removed: see [what is open](#what-is-open). Full and slow disks at the last voter no longer cause it.
 
 **How it showed.** An independent review of [torn-recovery](bug-torn-recovery.md) listed the cases in which `holdout recover` refuses stores that each have all their files. The last site's log is lost, its stores crashed some writes apart, and one of them cannot go back to where another stands, because it lacks its *past*: its checkpoints and redo log.
 No answer is wrong, and nothing is changed or deleted. But the way on is another site or a backup, which lose more than the stores have.
@@ -76,7 +76,7 @@ We had kept this because "it must still flush deletions, or its disk would stay 
 
 While fewer than three sites vote, such a store now [writes only what its neighbours have flushed](../internal/store/checkpoint/reserve.go), and keeps the rest in its buffer. It cannot go back to them, but they can go back to it. This is the option that lost above. It needs no new message, since the stores already ask each other where their checkpoints lead.
 
-**The cost.** Beside a neighbour that is down or has no checkpoint either, the store fills its buffer and then stops following its log, until that neighbour is back or 5 MiB are free. Of two stores that both lose their checkpoints, each stays at its last flush, and those may differ.
+**The cost.** Beside a neighbour that is down or has no checkpoint either, the store fills its buffer and then stops following its log, until that neighbour is back or 5 MiB are free. Two stores that both gave up their checkpoints while three or more sites voted each stay at their last flush, and those may differ.
 
 `TestAStoreWithNoRoomForACheckpointCanBeRecovered` was the expected failure. `TestAStoreWithNoRoomForACheckpointStillFlushesWhatItsNeighbourHas` shows that it goes on beside a neighbour that runs.
 
@@ -90,7 +90,7 @@ While fewer than three sites vote, such a store now [writes only what its neighb
 
 Once the past is gone, no recovery is possible. Let one write set `a` and `b`, which are on two stores. The first store has applied it, and has forgotten the old `a`. The second has never seen the new `b`. Clusters that differ in just those two values leave the same two disks, so neither the state before the write nor the one after it can be computed from them.
 
-**Tests.** `TestAStoreThatNeededTheRoomOfItsPastCanBeRecovered` was the first expected failure, and now passes. `TestAStoreRefusesAFileSystemWithoutHardLinks` covers hard links.
+**Tests.** `TestAStoreThatHasLostItsPastCanBeRecovered` is the expected failure. `TestAStoreThatNeededTheRoomOfItsPastCanBeRecovered` was the first expected failure, and now passes. `TestAStoreRefusesAFileSystemWithoutHardLinks` covers hard links.
 `TestNearlyFullStoresThatCrashApartComeToOneState` and `TestDeletionsMakeRoomWhileThePastIsKept` fail without the reserve. `TestDeletionsMakeRoomBesideANeighbourThatIsDown` and `TestDeletionsMakeRoomAtTheLastSiteOnceTheNeighbourIsBack` show that the past does not keep a disk full for good.
 
-Index: the operator's commands | intact stores that shared no position could not be recovered from. Still refused where a store has lost its checkpoints, or never had one
+Index: the operator's commands | intact stores that shared no position could not be recovered from. **Open** where a store has lost its checkpoints, or never had one

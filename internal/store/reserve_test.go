@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/engine"
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/simdisk"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
@@ -247,5 +248,26 @@ func TestAStoreWithNoRoomForACheckpointStillFlushesWhatItsNeighbourHas(t *testin
 		c.Add(c.deletions[:10]...)
 		deleted := c.Last()
 		c.eventually("it has flushed the deletions", func() bool { c.idle(1); return c.stores[0].report().Flushed >= deleted })
+	})
+}
+
+func TestAStoreThatHasLostItsPastCanBeRecovered(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		l := newLedger(t, 500, time.Hour)
+		l.work(5)
+		stores := l.startSite("two")
+		behind := stores[1].crashAfterFlush()
+		l.work(5)
+		ahead := stores[0].crashAfterFlush()
+		if err := ahead.RemoveAll(ahead.PathJoin(stores[0].Dir.Current(), storedir.CheckpointsDir)); err != nil {
+			t.Fatal(err)
+		}
+		l.restartLog("two")
+		stores[0], stores[1] = stores[0].restartOn(ahead), stores[1].restartOn(behind)
+		var seen error
+		if _, shares := l.plan(stores); shares == nil {
+			seen = errors.New("two intact stores have no position in common")
+		}
+		known.Bug(t, "no-common-position", "no position in common", seen)
 	})
 }
