@@ -7,6 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -65,33 +68,41 @@ func readProfile(cc *credentials.CredContext) profileKeys {
 	login, err := source.RetrieveWithCredContext(cc)
 	if err == nil && isWhole(login) {
 		return profileKeys{source: source, login: login}
-	} else if !profileIsMeant(err != nil) {
+	} else if !profileIsMeant() {
 		return profileKeys{}
 	}
-	why := "check the name of the profile, its aws_access_key_id and aws_secret_access_key, and any credential_process or SSO login"
-	if ofFile, ok := errors.AsType[*fs.PathError](err); ok {
+	why := "check the name of the profile in AWS_PROFILE and in the files, its aws_access_key_id and aws_secret_access_key, " +
+		"and any AWS_CONFIG_FILE, credential_process or SSO login. A role_arn is not supported"
+	if ofFile, ok := errors.AsType[*fs.PathError](err); ok && (os.Getenv("AWS_CONFIG_FILE") == "" || !errors.Is(err, fs.ErrNotExist)) { // the library names only the last missing file
 		why = ofFile.Error()
 	}
 	return profileKeys{err: fmt.Errorf("the AWS profile %q gives no S3 credentials: %s", cmp.Or(os.Getenv("AWS_PROFILE"), "default"), why)}
 }
 
-// profileIsMeant reports whether somebody has tried to give keys in the profile, which has none. A default profile
-// in the config file counts only if it has failed, because it may be there just for its region.
-func profileIsMeant(failed bool) bool {
-	return os.Getenv("AWS_PROFILE") != "" || fileIsMeant("AWS_SHARED_CREDENTIALS_FILE", "credentials") || failed && fileIsMeant("AWS_CONFIG_FILE", "config")
+// profileIsMeant reports whether somebody has tried to give keys in the profile, which has none.
+// Any line of the credentials file counts. The config file may be there just for a region.
+func profileIsMeant() bool {
+	return os.Getenv("AWS_PROFILE")+os.Getenv("AWS_DEFAULT_PROFILE") != "" ||
+		fileIsMeant("AWS_SHARED_CREDENTIALS_FILE", "credentials", func(string) bool { return true }) ||
+		fileIsMeant("AWS_CONFIG_FILE", "config", aboutIdentity.MatchString)
 }
 
-// fileIsMeant passes over an empty file, and one in a home folder that cannot be seen, as under the systemd unit.
-func fileIsMeant(variable, usualName string) bool {
+// aboutIdentity matches the names of AWS's settings that choose an identity, and most ways to mistype them.
+var aboutIdentity = regexp.MustCompile(`(?i)key|secret|role|credential|sso_|source_profile`)
+
+// fileIsMeant looks at the lines of the default profile, in any letter case, and at those before the first section.
+// It passes over a file in a home folder that cannot be seen, as under the systemd unit.
+func fileIsMeant(variable, usualName string, counts func(key string) bool) bool {
 	home, _ := os.UserHomeDir() // without one, the file is not found
 	named := os.Getenv(variable)
 	path := cmp.Or(named, filepath.Join("/", home, ".aws", usualName))
-	info, err := os.Stat(path)
-	if named != "" && usualName == "credentials" {
-		return err != nil || info.Size() > 0
-	} else if err != nil {
-		return false
+	if info, err := os.Stat(path); err != nil {
+		return named != ""
+	} else if named != "" && usualName == "credentials" {
+		return info.Size() > 0
 	}
 	file, err := ini.Load(path)
-	return err != nil || file.HasSection("default") || file.HasSection("profile default")
+	return err != nil || slices.ContainsFunc(file.Sections(), func(s *ini.Section) bool {
+		return strings.EqualFold(strings.TrimPrefix(s.Name(), "profile "), ini.DefaultSection) && slices.ContainsFunc(s.KeyStrings(), counts)
+	})
 }

@@ -15,17 +15,23 @@ func TestAMistakeInTheKeysIsAnErrorAndNotTheRole(t *testing.T) {
 		credentials, config, variable, value string
 		refusal                              string
 	}{
-		"no files":              {},
-		"only a region":         {config: "[default]\nregion = nowhere-1\n"},
-		"only another profile":  {credentials: "[other]\n" + keys, config: "[default]\nregion = nowhere-1\n"},
-		"sound keys":            {credentials: "[default]\n" + keys},
-		"a wrong profile":       {credentials: "[default]\n" + keys, variable: "AWS_PROFILE", value: "bakups", refusal: `"bakups"`},
-		"one mistyped name":     {credentials: "[default]\naws_access_key = a\naws_secret_access_key = hush\n", refusal: "aws_access_key_id"},
-		"two mistyped names":    {credentials: "[default]\naccess_key = a\nsecret_key = hush\n", refusal: "aws_access_key_id"},
-		"a line without a name": {credentials: "[default]\nhush\n", refusal: "aws_access_key_id"},
-		"a missing file":        {variable: "AWS_SHARED_CREDENTIALS_FILE", value: "/nowhere/credentials", refusal: "/nowhere/credentials"},
-		"a failing process":     {config: "[default]\ncredential_process = /nowhere/helper get\n", refusal: "/nowhere/helper"},
-		"half the environment":  {variable: "AWS_SECRET_ACCESS_KEY", value: "hush", refusal: "only one is set"},
+		"no files":               {},
+		"only a region":          {config: "[default]\nregion = nowhere-1\n"},
+		"only another profile":   {credentials: "[other]\n" + keys, config: "[default]\nregion = nowhere-1\n"},
+		"sound keys":             {credentials: "[default]\n" + keys},
+		"a wrong profile":        {credentials: "[default]\n" + keys, variable: "AWS_PROFILE", value: "bakups", refusal: `"bakups"`},
+		"one mistyped name":      {credentials: "[default]\naws_access_key = a\naws_secret_access_key = hush\n", refusal: "aws_access_key_id"},
+		"two mistyped names":     {credentials: "[default]\naccess_key = a\nsecret_key = hush\n", refusal: "aws_access_key_id"},
+		"a line without a name":  {credentials: "[default]\nhush\n", refusal: "aws_access_key_id"},
+		"a missing file":         {variable: "AWS_SHARED_CREDENTIALS_FILE", value: "/nowhere/credentials", refusal: "/nowhere/credentials"},
+		"a failing process":      {config: "[default]\ncredential_process = /nowhere/helper get\n", refusal: "/nowhere/helper"},
+		"keys without a section": {credentials: keys, refusal: "name of the profile"},
+		"a capital letter":       {credentials: "[Default]\n" + keys, refusal: "name of the profile"},
+		"another role":           {credentials: "[base]\n" + keys, config: "[default]\nrole_arn = made-up\nsource_profile = base\n", refusal: "role_arn"},
+		"mistyped in the config": {config: "[default]\naccess_key = a\nsecret_key = hush\n", refusal: "aws_access_key_id"},
+		"a missing config":       {variable: "AWS_CONFIG_FILE", value: "/nowhere/config", refusal: "AWS_CONFIG_FILE"},
+		"the CLI's variable":     {credentials: "[other]\n" + keys, variable: "AWS_DEFAULT_PROFILE", value: "other", refusal: "AWS_PROFILE"},
+		"half the environment":   {variable: "AWS_SECRET_ACCESS_KEY", value: "hush", refusal: "only one is set"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			useRole(t, func() string { return "2100-01-01T00:00:00Z" })
