@@ -24,6 +24,9 @@ After the next restart 0 of 102 postings were left, and status said HEALTHY.
 | Have an omitted `id_retention` reported as zero | Zero means "not heard", and a gateway with such a file counts on 24h, which the leader must grant. |
 | Shorten nothing while an upgrade is unfinished | A cluster may stay in the old format for weeks, and its disks may fill. |
 
-**Cost.** Deleting the line no longer shortens `posting_retention`. Without a leader, `holdout layout` waits 5 s, and then omits both retentions. A leader of release 1.4.0 tells only its retentions, so the other settings are then the given file's, with a note.
+**A bug of the first fix.** Without a leader it omitted both retentions in any format. A model that tested it rolled one site, printed the file during an outage, and let release 1.4.0 lead with it: 7y fell to 24h.
+An omission is safe only once no such leader can come, so before format 10 the command now fails without a leader. The longest value in the files at hand would not do, since all of them may be old.
+
+**Cost.** Deleting the line no longer shortens `posting_retention`. Without a leader, `holdout layout` waits 5 s, and then omits both retentions, or fails before format 10. A leader of release 1.4.0 tells only its retentions, so the other settings are then the given file's, with a note.
 
 **Tests.** `TestARetentionFallsOnlyIfEveryFileStatesAShorterOne` and `TestAnOldFileIsPrintedWithTheSettingsInForce`.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
@@ -43,6 +44,8 @@ func CurrentFile(ctx context.Context, client *adminrpc.Client, notes io.Writer) 
 	knowsRetentions := err == nil && status.IDRetention.Seconds > 0
 	if knowsRetentions {
 		logs = []cluster.Process{leader}
+	} else if given.Format < format.Sixth { // release 1.4.0 may yet lead, and takes an omitted posting_retention for the shortest
+		return nil, errors.New("no leader tells the retentions in force, and a file without them could delete postings until `holdout finish-upgrade`; see `holdout status`")
 	}
 	current, err := settingsAt(ctx, client, logs)
 	if errors.Is(err, adminrpc.ErrUnknownOperation) && knowsRetentions {

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/operator/admin"
 	"holdout/internal/process"
@@ -17,16 +18,19 @@ import (
 
 func TestAnOldFileIsPrintedWithTheSettingsInForce(t *testing.T) {
 	const ids, postings = 400 * 24 * time.Hour, 7 * 365 * 24 * time.Hour
-	for _, name := range []string{"a leader", "no leader", "a leader of release 1.4.0"} {
+	for _, name := range []string{"a leader", "no leader", "no leader in format 9", "a leader of release 1.4.0"} {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			env := simtest.NewEnv(t)
 			old, mux := cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, env.FirstPort), http.NewServeMux()
+			if name == "no leader in format 9" {
+				old.Format = format.Fifth
+			}
 			running := old.Clone() // its own file has the old retentions too
 			running.Settings.MinLinkRate, running.Backup = 1e6, &cluster.Backup{URL: "/backups", Recipients: []string{"age1new"}}
 			live := cluster.NewLive(running)
 			HandleLayout(mux, live)
 			admin.StatusView(process.Config{Layout: live}, func() any {
-				return logapi.Status{Voting: voting.Status{Leading: name != "no leader"},
+				return logapi.Status{Voting: voting.Status{Leading: !strings.HasPrefix(name, "no leader")},
 					IDRetention: logapi.RetentionStatus{Seconds: ids.Seconds()}, PostingRetention: logapi.RetentionStatus{Seconds: postings.Seconds()}}
 			})(mux)
 			served, want := http.NewServeMux(), running.Clone()
@@ -43,7 +47,12 @@ func TestAnOldFileIsPrintedWithTheSettingsInForce(t *testing.T) {
 
 			var notes strings.Builder
 			current, err := CurrentFile(t.Context(), env.AdminClient(old), &notes)
-			if err != nil {
+			if old.Format == format.Fifth {
+				if err == nil || !strings.Contains(err.Error(), "retentions in force") {
+					t.Errorf("it gives the error %v, and the notes %s", err, &notes)
+				}
+				return
+			} else if err != nil {
 				t.Fatal(err)
 			}
 			text, _ := current.Marshal()
