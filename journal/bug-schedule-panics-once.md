@@ -11,4 +11,4 @@ The line said "recovered, repanicked". We first took that to mean the test's own
 This is not proved to be the cause. In about 280 traces, no handover came within 2 s of a strike.
 
 **So it may come back.** A sweep now prints the stack of a schedule that panics.
-Another sweep of this plot ran for six and a half minutes, with twelve schedules at once on four cores that clusters also used. No schedule failed. It was cut off before it had counted them.
+Two more sweeps of this plot ran on starved cores, with three and four schedules to a core. None of the second's 64 failed. Nor did any of the first, which was cut off after six and a half minutes, before it had counted them.
