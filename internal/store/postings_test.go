@@ -332,3 +332,35 @@ func damagePostings(t *testing.T, number int) {
 	})
 	r.expectPostings([]*running{s}, r.Last())
 }
+
+func TestACopyKeepsItsProgressWithinABusyAccount(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newPostingRig(t, 10)
+		const crowded = cluster.Partition(127) // its one account takes four seconds to send
+		for range 40 {
+			r.pay(10, 0)
+			var entries []engine.Effect
+			for back := range uint64(500) {
+				e := stored.Entry{Account: crowded.FirstHash() + 2, Number: r.postings.Times.Postings - back, Hours: 100}
+				entries = append(entries, engine.Effect{Key: e.AppendKey(nil), Value: e.AppendValue(nil)})
+			}
+			r.add(entries)
+		}
+		whole, stores := r.startSite("one")[0], r.startSite("two")
+		for _, s := range append(stores, whole) {
+			s.awaitFlushed(r.Last())
+		}
+		r.cluster = r.cluster.Clone()
+		r.cluster.MoveRate = 100_000 // only at the receiver, or the streams that it has left behind would share the source's rate
+		r.place(stores[1].self, partitionRange(127, 256), stores[1])
+		for crashes := 0; !stores[1].report().Durable.Has(crowded); crashes++ {
+			if crashes == 20 {
+				t.Fatal("the copy gets no further")
+			}
+			r.pay(22, 100*time.Millisecond) // for three chunks, of which a crash may lose the last
+			stores[1] = stores[1].restartOn(stores[1].crash())
+		}
+		stores[1].await(r.Last())
+		r.expectOneDigest(whole, stores[1])
+	})
+}

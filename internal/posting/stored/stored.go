@@ -118,10 +118,19 @@ func (e Entry) Lapses() time.Duration { return time.Duration(e.Hours) * time.Hou
 // ParseEntry decodes a record.
 func ParseEntry(key, value []byte) (e Entry, ok bool) {
 	hours, n := binary.Uvarint(value)
-	if len(key) != EntryKeyBytes || key[0] != EntryNamespace || n <= 0 || n != len(value) || hours > math.MaxInt64/uint64(time.Hour) {
+	if e, ok = ParseEntryKey(key); !ok || n <= 0 || n != len(value) || hours > math.MaxInt64/uint64(time.Hour) {
 		return Entry{}, false
 	}
-	return Entry{Account: binary.BigEndian.Uint64(key[1:]), Number: binary.BigEndian.Uint64(key[9:]), Hours: uint32(hours)}, true
+	e.Hours = uint32(hours)
+	return e, true
+}
+
+// ParseEntryKey decodes the key of a record, which has no Hours.
+func ParseEntryKey(key []byte) (e Entry, ok bool) {
+	if len(key) != EntryKeyBytes || key[0] != EntryNamespace {
+		return Entry{}, false
+	}
+	return Entry{Account: binary.BigEndian.Uint64(key[1:]), Number: binary.BigEndian.Uint64(key[9:])}, true
 }
 
 // Lapsed reports whether a record is a Block or an Entry that counts as absent at a horizon.

@@ -154,6 +154,13 @@ type Snapshot interface {
 	Close()
 }
 
+// A SortedSnapshot is that of a sorted dataset. One of its blocks can be too large to read again after an interruption.
+type SortedSnapshot interface {
+	// WalkOn is WalkRecent for a walk that has already visited a key of its first block, and goes on behind that key.
+	// It ignores any other key, so a peer that keeps only the block's number may have moved that on.
+	WalkOn(p cluster.Partition, after engine.Times, first, end uint64, visited []byte, visit func(block uint64, key, value []byte) bool) error
+}
+
 // A Query asks for the value of a key.
 type Query struct {
 	Key   []byte

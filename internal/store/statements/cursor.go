@@ -33,12 +33,15 @@ type cursor struct {
 	entries       []stored.Entry // that have been decoded and not yet taken
 }
 
-// accountSpan includes both its ends.
-type accountSpan struct{ from, through uint64 }
+// accountSpan goes from a place among the entries through the last entry of an account.
+type accountSpan struct {
+	from    stored.Entry
+	through uint64
+}
 
 // of returns the part of some sorted entries that lies in the span.
 func (s accountSpan) of(entries []stored.Entry) []stored.Entry {
-	entries = entries[sort.Search(len(entries), func(i int) bool { return entries[i].Account >= s.from }):]
+	entries = entries[sort.Search(len(entries), func(i int) bool { return !precedes(&entries[i], &s.from) }):]
 	return entries[:sort.Search(len(entries), func(i int) bool { return entries[i].Account > s.through })]
 }
 
@@ -151,5 +154,5 @@ func (f *finder) entriesOf(account uint64, r *run, number int64) ([]stored.Entry
 		return nil, err
 	}
 	f.space, err = r.decodePage(f.codec, f.space[:0], page)
-	return accountSpan{account, account}.of(f.space), err
+	return accountSpan{firstOf(account), account}.of(f.space), err
 }

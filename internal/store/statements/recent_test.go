@@ -72,3 +72,29 @@ func TestAWalkOfWhatIsRecentDoesNotReadAMerchantsPast(t *testing.T) {
 		}
 	})
 }
+
+func TestAWalkGoesOnBehindAnyKeyOfABusyAccount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		r.appendRun(30_000, func(number uint64) uint64 { return 5 + number%4 }) // accounts 6 and 7 share a block
+		slices.SortFunc(r.held, compare)
+		snapshot := r.Snapshot().(Snapshot)
+		defer snapshot.Close()
+		walkOn := func(first uint64, visited stored.Entry) (got []stored.Entry) {
+			r.must(snapshot.WalkOn(0, engine.Times{}, first, snapshot.End(), visited.AppendKey(nil), func(_ uint64, key, value []byte) bool {
+				e, _ := stored.ParseEntry(key, value)
+				got = append(got, e)
+				return true
+			}))
+			return got
+		}
+		for i := 499; i < len(r.held); i += 500 {
+			if got := walkOn(blockOf(r.held[i].Account), r.held[i]); !slices.Equal(got, r.held[i+1:]) {
+				t.Fatalf("behind entry %d it gives %d more, want %d", i, len(got), len(r.held)-i-1)
+			}
+		}
+		if got := walkOn(0, r.held[10_000]); !slices.Equal(got, r.held) {
+			t.Errorf("a key of another block left %d of %d entries", len(got), len(r.held))
+		}
+	})
+}

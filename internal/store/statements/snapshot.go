@@ -35,14 +35,22 @@ func (s Snapshot) Walk(p cluster.Partition, first, end uint64, visit func(block 
 
 // WalkRecent leaves out the runs that have no entry from after the position, and nearly all older entries of the others: see recency.
 func (s Snapshot) WalkRecent(p cluster.Partition, after engine.Times, first, end uint64, visit func(block uint64, key, value []byte) bool) error {
-	from, through := max(p.FirstHash(), first<<1), min(lastHash(p), end<<1-1)
+	return s.WalkOn(p, after, first, end, nil, visit)
+}
+
+// WalkOn reads no page that has only entries which were visited.
+func (s Snapshot) WalkOn(p cluster.Partition, after engine.Times, first, end uint64, visited []byte, visit func(block uint64, key, value []byte) bool) error {
+	span := accountSpan{firstOf(max(p.FirstHash(), first<<1)), min(lastHash(p), end<<1-1)}
 	if first >= end {
 		return nil
+	}
+	if last, ok := stored.ParseEntryKey(visited); ok && blockOf(last.Account) == first && last.Number > 0 && cluster.PartitionOfHash(last.Account) == p {
+		span.from = stored.Entry{Account: last.Account, Number: last.Number - 1}
 	}
 	var cursors []*cursor
 	for _, r := range s.version.State {
 		if !r.void.Has(p) && r.top.Number > after.Postings {
-			c, fences, err := r.cursorOver(from, through)
+			c, fences, err := r.cursorOver(span)
 			if err != nil {
 				return err
 			}
@@ -57,11 +65,15 @@ func (s Snapshot) WalkRecent(p cluster.Partition, after engine.Times, first, end
 
 func lastHash(p cluster.Partition) uint64 { return (p + 1).FirstHash() - 1 }
 
-// cursorOver reads the accounts from one through another.
-func (r *run) cursorOver(from, through uint64) (*cursor, []fence, error) {
+// firstOf is the place at which an account's entries begin.
+func firstOf(account uint64) stored.Entry {
+	return stored.Entry{Account: account, Number: math.MaxUint64}
+}
+
+func (r *run) cursorOver(span accountSpan) (*cursor, []fence, error) {
 	fences, err := r.fences()
-	page, last := pageOf(fences, stored.Entry{Account: from, Number: math.MaxUint64}), pageOf(fences, stored.Entry{Account: through})
-	return &cursor{run: r.runData, page: page, end: last + 1, accounts: &accountSpan{from, through}}, fences, err
+	page, last := pageOf(fences, span.from), pageOf(fences, stored.Entry{Account: span.through})
+	return &cursor{run: r.runData, page: page, end: last + 1, accounts: &span}, fences, err
 }
 
 func walk(cursors []*cursor, visit func(block uint64, key, value []byte) bool) error {
@@ -87,7 +99,7 @@ func (s Snapshot) WalkPastDamage(p cluster.Partition, visit func(key, value []by
 		if r.void.Has(p) {
 			continue
 		}
-		c, fences, err := r.cursorOver(from, through)
+		c, fences, err := r.cursorOver(accountSpan{firstOf(from), through})
 		if damage.Is(err) {
 			unknown = true
 			continue

@@ -53,7 +53,7 @@ func (s phase) sendsDataset() bool {
 // cursor is how much of a partition has been sent.
 type cursor struct {
 	phase   phase
-	path    []byte // the lowest still to come, without its tag and partition
+	path    []byte // the lowest still to come, without its tag and partition; in a sorted dataset, the last key that was read
 	archive uint64 // names one opening of the source's archive, as block means nothing to any other
 	block   uint64 // the lowest still to come
 }

@@ -16,6 +16,7 @@ import (
 	"holdout/internal/engine/schema"
 	"holdout/internal/keyhash"
 	"holdout/internal/logpos"
+	"holdout/internal/store/dataset"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/wire"
@@ -295,7 +296,7 @@ func (s *sendJob) sendDataset() error {
 	number, _ := s.cursor.phase.dataset()
 	archived, goOn := s.view.Archive(number), true
 	if s.cursor.archive != s.from.ArchiveOpening() {
-		s.cursor.archive, s.cursor.block = s.from.ArchiveOpening(), 0
+		s.cursor = cursor{phase: s.cursor.phase, archive: s.from.ArchiveOpening()}
 	}
 	end, known := s.view.ArchiveEndAt(number, s.since)
 	first, fromLog := s.cursor.block, s.view.WrittenAfter(number, s.since)
@@ -310,14 +311,22 @@ func (s *sendJob) sendDataset() error {
 		return err
 	}
 	first = max(first, recent)
-	err = archived.WalkRecent(s.partition, s.after, first, end, func(block uint64, key, value []byte) bool {
-		s.cursor.block = block
+	sorted, isSorted := archived.(dataset.SortedSnapshot)
+	visit := func(block uint64, key, value []byte) bool {
+		if s.cursor.block = block; isSorted {
+			s.cursor.path = append(s.cursor.path[:0], key...)
+		}
 		if !fromLog(key, value) {
 			s.pack(key, db.Record{Value: value})
 		}
-		goOn = s.sendIfDue() || block == first && s.err == nil // or the next view would get no further
+		goOn = s.sendIfDue() || !isSorted && block == first && s.err == nil // or the next view would get no further
 		return goOn
-	})
+	}
+	if isSorted {
+		err = sorted.WalkOn(s.partition, s.after, first, end, s.cursor.path, visit)
+	} else {
+		err = archived.WalkRecent(s.partition, s.after, first, end, visit)
+	}
 	if err != nil || !goOn {
 		return s.from.Check(err)
 	}
