@@ -20,7 +20,7 @@ Three things differ from `safe-to-stop`:
 - A store, witness or gateway that is out of service already can always be moved, and so can a log without a vote. That may be the very repair.
 - The leader does not wait for all other processes to be back.
 
-**What it does not cover.** The leader takes a moment to notice that a process has died or moved, and counts on it until then.
+**What it does not cover.** The leader takes a moment to notice that a process has died or moved, and counts on it until then. The command [now waits for that](bug-planned-steps-leave-writes-in-doubt.md).
 
 **The tests.** `TestALogThatTheQuorumNeedsIsNotReaddressed`, `TestNothingThatTheLastSiteNeedsIsReaddressed` and `TestTheLastLiveGatewayStaysInTheLayout`.
 

@@ -12,7 +12,7 @@
 
 **A fix that failed.** The first version (614b2d3c) counted the room of the store to be stopped only while that store was current. It passed its tests, but failed one of two runs on the real programs. `safe-to-stop --wait` asks again and again, and says yes at the first moment when that store is one entry behind. The first guess, that a tiny store's report of its room wavers, was wrong: status was steady in four runs.
 
-**What it does not cover.** The voting core knows nothing of room. A drain or retirement that has been accepted goes ahead if another disk fills while it waits. A leader of an earlier release does not report room.
+**What it does not cover.** A drain or retirement that had been accepted went ahead if another disk filled while it waited, which was [fixed later](bug-planned-steps-leave-writes-in-doubt.md). A leader of an earlier release does not report room.
 
 **The tests.** `TestACopyWithoutRoomIsNoSpare`, and new cases in `TestEachReasonToWait` and `TestWhatTheOperatorIsTold`.
 

@@ -90,3 +90,10 @@ func (e *Entry) abridge() {
 		}
 	}
 }
+
+// IsLeaving reports whether a gateway is to answer the commands that it has read, and then leave the layout, alone or with its entry point.
+func (c *Cluster) IsLeaving(name Process) bool {
+	gateway, ok := c.Gateway(name)
+	entry, _ := c.Entry(name.Place())
+	return ok && (gateway.Leaving || entry.Retiring)
+}

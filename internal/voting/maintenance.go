@@ -3,6 +3,7 @@ package voting
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"holdout/internal/voting/quorum"
 )
@@ -103,11 +104,19 @@ func (n *Node) planDepartures(p *plan) {
 			continue
 		}
 		rest := p.voters.Sites.Without(h)
+		if !n.lead.peers[h].stopping && n.hasOnlyRoom(h, rest&^(p.retired|p.drained)) {
+			continue
+		}
 		if quorum.MostOf(rest, rest.Where(n.keepsUp)) && n.carriers(rest)&^(p.retired|p.drained) != 0 {
 			p.voters.Sites, p.excused = rest, p.excused.With(h)
 			p.because("voted out %s: it is %s", n.cfg.name(h), why)
 		}
 	}
+}
+
+// hasOnlyRoom reports whether a site has room for some partition that none of those that stay has room for.
+func (n *Node) hasOnlyRoom(h quorum.Host, staying quorum.HostSet) bool {
+	return slices.ContainsFunc(n.measured.Room, func(roomy quorum.HostSet) bool { return roomy.Has(h) && roomy&staying == 0 })
 }
 
 func (n *Node) keepsUp(h quorum.Host) bool {

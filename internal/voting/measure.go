@@ -22,6 +22,8 @@ type Measurements struct {
 	Gateways quorum.HostSet
 	// GatewayTrips is the round trip to the nearest of those gateways, where it is known.
 	GatewayTrips map[quorum.Host]time.Duration
+	// Room has, for the partitions of which some copy is short of space, each set of sites that has room for one.
+	Room []quorum.HostSet
 	// Demand is known to a leader. While it is zero, the last leader's word stands.
 	Demand protocol.Demand
 }

@@ -161,8 +161,8 @@ func (s InService) NeedsStoresAt(site string) error {
 	return s.needsCopies(stores)
 }
 
-// NeedsRoomAt is for a site that is to be drained or retired. The voting core keeps
-// such a site until the others have a quorum and a whole copy, but knows nothing of their room.
+// NeedsRoomAt is for a site that is to be drained or retired. The voting core would keep
+// such a site until the others have room, so the operator is told at once.
 func (s InService) NeedsRoomAt(site string) error {
 	if err := s.needsCopies(s.Cluster.ProcessesAt(site)); errors.Is(err, ErrNoOtherRoom) {
 		return err

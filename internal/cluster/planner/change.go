@@ -52,6 +52,11 @@ type Change struct {
 	Revisions []cluster.Revision `json:"-"`
 }
 
+// StopsProcesses reports whether the change can stop a process that the cluster needs.
+func (ch Change) StopsProcesses() bool {
+	return ch.Readdress != "" || ch.Retire != "" || len(ch.RemoveGateways) > 0
+}
+
 // Apply gives the layout after the change and says what it does, or says why it cannot be made.
 func (ch Change) Apply(c *cluster.Cluster) (next *cluster.Cluster, what string, err error) {
 	e := &edit{Change: ch, draft: draft{next: c.Clone()}}

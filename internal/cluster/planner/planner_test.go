@@ -332,3 +332,32 @@ func TestTimeLeftCountsWhatIsNotGivenYet(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestARetiredSiteStaysWhileItHasTheOnlyRoom(t *testing.T) {
+	c, _, _ := Change{Retire: "ash"}.Apply(cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 1, 1000))
+	full := wire.Report{Layout: 1, Serving: true, Times: engine.Times{Time: engine.Time(1)}, Serves: cluster.AllPartitions(), Durable: cluster.AllPartitions(), Bytes: 1 << 30}
+	roomy := full
+	roomy.Room = 1 << 40
+	leaves := func(ash, chi wire.Report) bool {
+		next, _ := Step(c, Facts{Reports: map[cluster.Process]wire.Report{"ash/store-0": ash, "chi/store-0": chi}, Gone: quorum.Hosts(1)})
+		return next != nil
+	}
+	if leaves(roomy, full) || !leaves(roomy, roomy) || !leaves(full, full) {
+		t.Errorf("it leaves with the only room: %v, beside room: %v, and without room: %v", leaves(roomy, full), leaves(roomy, roomy), leaves(full, full))
+	}
+}
+
+func TestARetiredEntryPointLeavesOnceItsGatewaysHaveHadTime(t *testing.T) {
+	c, _, _ := Change{Retire: "lax"}.Apply(cluster.Loopback([]string{"chi"}, []string{"nyc", "lax"}, 1, 1000))
+	if !c.IsLeaving("lax/gateway") || c.IsLeaving("nyc/gateway") {
+		t.Error("lax's gateway alone should stop reading commands")
+	}
+	facts := Facts{Gone: quorum.Hosts(c.HostOf("lax"))}
+	if next, what := Step(c, facts); next != nil {
+		t.Fatalf("before its gateway could answer its last commands: %s", what)
+	}
+	facts.Finished = c.Gateways("lax")
+	if next, _ := Step(c, facts); next == nil || !next.Gone("lax/gateway") {
+		t.Error("it has not left")
+	}
+}

@@ -150,7 +150,7 @@ func (s *step) removeGateways() {
 }
 
 // removePlaces waits for the sites that stay to have every partition, since a
-// site that no longer votes may yet hold the only copy of one.
+// site that no longer votes may yet hold the only copy of one, or the only room for it.
 func (s *step) removePlaces() {
 	c, missing := s.next, cluster.AllPartitions()
 	for i := range c.Sites {
@@ -160,12 +160,41 @@ func (s *step) removePlaces() {
 			}
 		}
 	}
-	ruled := c.Ruled()
+	ruled, needed := c.Ruled(), map[string]bool{}
+	for _, site := range c.Sites {
+		needed[site.Name] = site.Retiring && s.hasOnlyRoom(site)
+	}
 	c.Sites = slices.DeleteFunc(c.Sites, func(site cluster.Site) bool {
 		decidedElsewhere := ruled.Without(mayBeRight(c, &site))
-		return site.Retiring && missing.Without(decidedElsewhere).Len() == 0 && s.leaves(site.Name, site.Host)
+		return site.Retiring && !needed[site.Name] && missing.Without(decidedElsewhere).Len() == 0 && s.leaves(site.Name, site.Host)
 	})
-	c.Entries = slices.DeleteFunc(c.Entries, func(entry cluster.Entry) bool { return entry.Retiring && s.leaves(entry.Name, entry.Host) })
+	var answering []string // the logs hang up on the gateways of an entry point that has left
+	for _, name := range c.AllGateways() {
+		if !slices.Contains(s.Finished, name) {
+			answering = append(answering, name.Place())
+		}
+	}
+	c.Entries = slices.DeleteFunc(c.Entries, func(entry cluster.Entry) bool {
+		return entry.Retiring && !slices.Contains(answering, entry.Name) && s.leaves(entry.Name, entry.Host)
+	})
+}
+
+// hasOnlyRoom reports whether the sites that stay are short of space for some partition that a site has room for.
+func (s *step) hasOnlyRoom(leaving cluster.Site) bool {
+	var offered, cramped, roomy cluster.PartitionSet
+	for name, r := range s.Reports {
+		switch site, ok := s.next.Site(name.Place()); {
+		case !ok || !r.Serving:
+		case site.Name == leaving.Name && !r.ShortOfSpace():
+			offered = offered.Union(r.Serves)
+		case site.Retiring:
+		case r.ShortOfSpace():
+			cramped = cramped.Union(r.Serves)
+		default:
+			roomy = roomy.Union(r.Serves)
+		}
+	}
+	return offered.Intersect(cramped).Without(roomy).Len() > 0
 }
 
 func (s *step) leaves(place string, host quorum.Host) bool {

@@ -79,6 +79,8 @@ var hostRules = []prose.Rule[action]{
 	{Form: "the gateways? of {hosts} dies?", Means: func(t *telling) { t.killGateways(t.who()) }},
 	{Form: "the gateways? of {hosts} returns?", Means: func(t *telling) { t.clients.deadGateways &^= t.who() }},
 	{Form: "{hosts} loses? a store", Means: toEach((*host).killStore)},
+	{Form: "the stores of {hosts} run short of space", Means: toEach(func(h *host) { h.stores.short = true })},
+	{Form: "the stores of {hosts} get more space", Means: toEach(func(h *host) { h.stores.short = false })},
 	{Form: "the stores of {hosts} stall", Means: toEach((*host).stallStores)},
 	{Form: "the stores of {hosts} trail by {time}", Means: func(t *telling) {
 		who, by := t.who(), t.time()

@@ -31,6 +31,9 @@ func (s *site) measure(seen voting.Measurements) {
 	next := voting.Measurements{Gateways: where(s.w.clients.gateways(), func(entry quorum.Host) bool {
 		return s.w.net.joins(s.id, entry) && s.w.net.links[entry][s.id].loss < stallingLoss
 	})}
+	if short := where(allHosts, func(h quorum.Host) bool { return s.w.hosts[h] != nil && s.w.hosts[h].stores.short }); short != 0 {
+		next.Room = []quorum.HostSet{allHosts &^ short}
+	}
 	next.GatewayTrips = map[quorum.Host]time.Duration{}
 	for entry := range next.Gateways.All() {
 		next.GatewayTrips[entry] = s.w.net.links[s.id][entry].delay + s.w.net.links[entry][s.id].delay

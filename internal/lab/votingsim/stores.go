@@ -22,6 +22,7 @@ type stores struct {
 	stalled   bool // they answer, but apply nothing
 	cold      bool // their caches are empty
 	cramped   bool // the log has no room to grow for them
+	short     bool // they are short of space for some partition
 	rebuiltAt time.Duration
 	trailBy   time.Duration // how long after its release they apply an entry
 	backlog   []dueEntry

@@ -9,6 +9,7 @@ import (
 	"holdout/internal/logpos"
 	"holdout/internal/voting"
 	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/quorum"
 	"holdout/internal/wire"
 )
 
@@ -196,5 +197,18 @@ func TestAStoreWithNoPartitionsIsNotLeftBehind(t *testing.T) {
 	table.byName["chi/store-0"].layout.Partitions, table.byName["chi/store-1"].layout.Partitions = all, cluster.PartitionSet{}
 	if got := table.Needs(0, 700).Useful; got != (Need{800, "chi/store-1"}) {
 		t.Fatalf("the log is kept for %+v", got)
+	}
+}
+
+func TestRoutesSayWhichSitesHaveRoomWhereACopyHasNone(t *testing.T) {
+	table, full, roomy := newTable(), at(100), at(100)
+	full.Bytes, roomy.Room = 1<<30, 1<<40
+	heard := reports{"ash/store-0": roomy, "ash/store-1": roomy, "chi/store-0": roomy, "chi/store-1": roomy}
+	if room := table.Routes(hear(table, nil, heard), nil).Room; room != nil {
+		t.Errorf("all have room, and it lists %v", room)
+	}
+	heard["chi/store-1"] = full
+	if room := table.Routes(hear(table, nil, heard), nil).Room; len(room) != 1 || room[0] != quorum.Hosts(1) {
+		t.Errorf("it lists %v, want only ash", room)
 	}
 }

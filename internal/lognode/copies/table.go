@@ -16,6 +16,7 @@ import (
 	"holdout/internal/logpos"
 	"holdout/internal/voting"
 	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/quorum"
 	"holdout/internal/wire"
 )
 
@@ -44,6 +45,7 @@ type Table struct {
 
 type store struct {
 	name     cluster.Process
+	host     quorum.Host // of its site
 	layout   cluster.Store
 	silence  time.Duration
 	link     Link // to its site
@@ -113,7 +115,7 @@ func (t *Table) Follow(c *cluster.Cluster) {
 		for _, layout := range site.Stores {
 			name := cluster.StoreAt(site.Name, layout.Number)
 			s := cmp.Or(old[name], &store{name: name, silence: remoteSilence, link: unmeasured})
-			s.layout = layout
+			s.host, s.layout = site.Host, layout
 			if site.Name == t.home {
 				s.silence, s.link = localSilence, Link{}
 			}

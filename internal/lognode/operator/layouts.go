@@ -12,6 +12,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
 	"holdout/internal/lognode/sequencer"
+	"holdout/internal/net/transport"
 	"holdout/internal/sched"
 )
 
@@ -150,12 +151,11 @@ type departures map[cluster.Process]time.Duration
 
 // departureGrace is as long as a gateway takes to stop. The leader goes by the time and not by
 // the gateway's word, so that one which is dead, or in the wrong hands, is shut out just as soon.
-const departureGrace = 3 * time.Second
+const departureGrace = transport.DepartureGrace
 
 func (d departures) finished(c *cluster.Cluster, now time.Duration) (gateways []cluster.Process) {
 	for _, name := range c.AllGateways() {
-		gateway, _ := c.Gateway(name)
-		if since, seen := d[name]; gateway.Leaving && !seen {
+		if since, seen := d[name]; c.IsLeaving(name) && !seen {
 			d[name] = now
 		} else if seen && now-since >= departureGrace {
 			gateways = append(gateways, name)

@@ -40,7 +40,7 @@ func (s *Requests) InServiceBy(status *logapi.Status) logapi.InService {
 // refuseIfNeeded fails if a change, which leads to the layout next, would stop a process that the cluster cannot do without.
 // One that is out of service already can always be moved or removed, since that may be the very repair.
 func (s *Requests) refuseIfNeeded(change planner.Change, next *cluster.Cluster) error {
-	if change.Readdress == "" && change.Retire == "" && len(change.RemoveGateways) == 0 {
+	if !change.StopsProcesses() {
 		return nil
 	}
 	unsettled, in := len(s.readdressed.lately(s.layout)) > 0, s.InService()

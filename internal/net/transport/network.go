@@ -143,7 +143,7 @@ func listen(cfg process.Config, t timing) (*Network, error) {
 	n.pulseDue.Store(make(chan struct{}))
 	n.peers.Store(new(map[cluster.Process]*peer))
 	n.follow()
-	n.spawn(func() { n.layout.Follow(n.ctx, func(*cluster.Cluster) { n.follow() }) })
+	n.spawn(func() { n.followLayouts(func(*cluster.Cluster, map[cluster.Process]*peer) {}) })
 	n.spawn(n.timePulses)
 	n.spawn(n.accept)
 	return n, nil

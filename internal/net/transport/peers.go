@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"holdout/internal/cluster"
 )
@@ -14,6 +15,7 @@ type peer struct {
 	out         [laneCount]sender
 	in          [laneCount]receiver
 	unreachable atomic.Bool // as last logged
+	keptUntil   time.Time   // of a gateway that has moved; guarded by Network.following
 
 	ctx  context.Context // ends when it leaves the layout or moves, and with Close
 	drop context.CancelFunc
@@ -27,9 +29,29 @@ type peer struct {
 // peer gives nil for a process that the layout does not have.
 func (n *Network) peer(name cluster.Process) *peer { return (*n.peers.Load())[name] }
 
+// DepartureGrace is as long as a gateway takes to answer the commands that it has read, and to stop.
+const DepartureGrace = 3 * time.Second
+
+// followLayouts keeps the peers in line with the layout until the network closes, and tells changed of each change.
+func (n *Network) followLayouts(changed func(*cluster.Cluster, map[cluster.Process]*peer)) {
+	for n.ctx.Err() == nil {
+		c, outdated := n.layout.Watch()
+		peers, graceOver := n.follow()
+		changed(c, peers)
+		select {
+		case <-outdated:
+		case <-graceOver:
+		case <-n.ctx.Done():
+		}
+	}
+}
+
 // follow brings the peers in line with the current layout, and returns them. One
 // that has left or moved loses its connections, in both directions. With a new era, all do.
-func (n *Network) follow() map[cluster.Process]*peer {
+//
+// A gateway that has moved first gets the time to answer its clients, whose writes would otherwise be in doubt.
+// The channel says when to call this again for such a one.
+func (n *Network) follow() (_ map[cluster.Process]*peer, graceOver <-chan time.Time) {
 	n.following.Lock()
 	defer n.following.Unlock()
 	c, old := n.layout.Current(), *n.peers.Load()
@@ -37,8 +59,12 @@ func (n *Network) follow() map[cluster.Process]*peer {
 	if c.Era.Number == n.era {
 		for _, name := range c.Processes() {
 			p, address := old[name], c.Endpoint(name).Peer
-			if p == nil || p.address != address {
+			if p != nil && p.address != address && p.graceLeft() > 0 {
+				graceOver = time.After(p.graceLeft())
+			} else if p == nil || p.address != address {
 				p = n.newPeer(name, address)
+			} else {
+				p.keptUntil = time.Time{}
 			}
 			peers[name] = p
 		}
@@ -52,7 +78,18 @@ func (n *Network) follow() map[cluster.Process]*peer {
 	for _, p := range peers {
 		n.keepOpen(p)
 	}
-	return peers
+	return peers, graceOver
+}
+
+// graceLeft is for how much longer a peer that has moved stays at its old address. The first call begins that time.
+func (p *peer) graceLeft() time.Duration {
+	if p.name.Role() != cluster.RoleGateway || p.unreachable.Load() {
+		return 0
+	}
+	if p.keptUntil.IsZero() {
+		p.keptUntil = time.Now().Add(DepartureGrace)
+	}
+	return time.Until(p.keptUntil)
 }
 
 func (n *Network) newPeer(name cluster.Process, address string) *peer {

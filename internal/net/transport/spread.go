@@ -36,8 +36,7 @@ func (n *Network) spreadLayouts() {
 	if n.keys != nil {
 		n.spawn(n.recheckUsers)
 	}
-	n.layout.Follow(n.ctx, func(c *cluster.Cluster) {
-		peers := n.follow()
+	n.followLayouts(func(c *cluster.Cluster, peers map[cluster.Process]*peer) {
 		if c.Order != "" && !shown {
 			shown = true
 			n.announceOrder(peers)

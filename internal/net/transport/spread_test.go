@@ -260,3 +260,23 @@ func TestAResetOfTheBulkLaneCostsNoReminder(t *testing.T) {
 		return emptied.layout.Current().Version == after.Version
 	})
 }
+
+func TestOnlyAGatewayThatHasMovedIsGivenTimeToAnswerItsClients(t *testing.T) {
+	t.Parallel()
+	c := cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, ports.Reserve(t))
+	log := start(t, c, ash)
+	gateway, witness := log.peer("nyc/gateway"), log.peer("nyc/witness")
+	moved := c.Clone()
+	moved.Version++
+	moved.Entries[0].Gateways[0].Peer, moved.Entries[0].Witness.Peer = "127.0.0.2:1", "127.0.0.2:2"
+	began := time.Now()
+	must(t, log.layout.Adopt(moved))
+	<-witness.ctx.Done()
+	<-gateway.ctx.Done()
+	if took := time.Since(began); took < DepartureGrace {
+		t.Errorf("the gateway was cut off after %v", took)
+	}
+	if got := log.peer("nyc/gateway").address; got != "127.0.0.2:1" {
+		t.Errorf("the gateway is now sought at %s", got)
+	}
+}

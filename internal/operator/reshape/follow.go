@@ -70,7 +70,7 @@ func survey(ctx context.Context, client *adminrpc.Client, change planner.Change)
 		}
 	}
 	for _, name := range client.Cluster.AllGateways() {
-		if gateway, _ := client.Cluster.Gateway(name); gateway.Leaving && concerns(name.Place()) {
+		if client.Cluster.IsLeaving(name) && concerns(name.Place()) {
 			left = append(left, fmt.Sprintf("%s has a few seconds to answer its last commands", name))
 		}
 	}

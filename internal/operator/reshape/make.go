@@ -23,6 +23,11 @@ const changeTimeout = 15 * time.Second
 // learn the outcome. That cannot make a change twice: each says what the layout is to
 // become, and no two processes can have one address, nor two places one name.
 func Make(ctx context.Context, client *adminrpc.Client, change planner.Change) (*adminrpc.Client, error) {
+	if change.StopsProcesses() {
+		if err := awaitDeathsNoticed(ctx, client); err != nil {
+			return nil, err
+		}
+	}
 	var doubt string // why an earlier order may have taken effect
 	for began := time.Now(); ; time.Sleep(askEvery) {
 		changed, err := order(ctx, client, change)

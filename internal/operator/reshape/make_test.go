@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
@@ -112,4 +113,19 @@ func testOnlyARefusalMeansThatNothingWasChanged(t *testing.T) {
 	if _, err := Make(ctx, client, planner.Change{Retire: "nyc"}); err == nil || !strings.Contains(err.Error(), unknown) {
 		t.Errorf("after an order without an answer: %v", err)
 	}
+}
+
+func TestAChangeThatStopsAProcessWaitsUntilTheLeaderKnowsOfEveryDeath(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		began := time.Now()
+		client, _ := pretendLeader(t, func(enact func() (logapi.Changed, error)) (logapi.Changed, error) {
+			if time.Since(began) < deathNoticedWithin {
+				t.Error("the leader was asked while it could still count on the silent processes")
+			}
+			return enact()
+		})
+		if _, err := Make(t.Context(), client, planner.Change{Readdress: "den/witness", Addresses: []string{"a:1", "a:2"}}); err != nil {
+			t.Fatal(err)
+		}
+	})
 }
