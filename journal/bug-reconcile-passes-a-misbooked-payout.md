@@ -8,6 +8,8 @@
 
 **Fix.** Such a row takes the path of every missing row, and is passed over only if LOOKUP does not know its id. Ids are forgotten before postings lapse, so the pass over the period also notes an optional id that paid outside the account or asset.
 
+That note first went only by a posting's own id. A second independent model found that it missed a payout which a POST had drawn from a hold. Both passes now take their ids from `keysOf`.
+
 **Test.** `TestAPayoutIsPassedOverOnlyIfTheLedgerDoesNotHaveItsID`.
 
 **Cost.** If the file has an optional row with an id, every payment of the period is looked up in the work directory, and not only the account's. A payout of another period whose id is forgotten is still passed over, with a line that says so.

@@ -81,6 +81,10 @@ func TestAPayoutIsPassedOverOnlyIfTheLedgerDoesNotHaveItsID(t *testing.T) {
 			r.Open("bob", "USD", 1000)
 			r.Pay("payout", "bob", "visa", 200)
 		},
+		"missing,payout,3,.*but not of this": func(r rig) {
+			r.Open("bob", "USD", 1000)
+			r.Pay("settle", "bob", "visa", 200, "hold", "payout")
+		},
 	} {
 		r := newRig(t)
 		r.openWallet()

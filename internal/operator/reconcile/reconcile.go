@@ -206,7 +206,7 @@ func (j *job) addLedger(ctx context.Context) error {
 		var keys []string
 		for i := range page {
 			if p := &page[i]; isPayment(p) && (j.state.HasOptional || j.covers(p)) {
-				payments, keys = append(payments, p), append(keys, paymentKey(p.ID), refundKey(p.ID))
+				payments, keys = append(payments, p), append(keys, keysOf(p)...)
 			}
 		}
 		if err := j.work.Prefetch(keys); err != nil {
@@ -242,7 +242,7 @@ func (s Scope) covers(p *ledgerclient.Posting) bool {
 
 // noteElsewhere marks an optional row whose id paid outside the account and asset. LOOKUP may have forgotten that id.
 func (j *job) noteElsewhere(p *ledgerclient.Posting) error {
-	for _, key := range []string{paymentKey(p.ID), refundKey(p.ID)} {
+	for _, key := range keysOf(p) {
 		data, err := j.work.Get(key)
 		if err != nil {
 			return err
@@ -255,8 +255,8 @@ func (j *job) noteElsewhere(p *ledgerclient.Posting) error {
 	return nil
 }
 
-// addPosting counts a posting towards the first id that the file has for it: its own, that of the hold that it drew on, or that of the payment that it refunds.
-func (j *job) addPosting(p *ledgerclient.Posting) error {
+// keysOf lists the ids under which a file may have a posting: its own, that of the hold that it drew on, and that of the payment that it refunds.
+func keysOf(p *ledgerclient.Posting) []string {
 	keys := []string{paymentKey(p.ID), refundKey(p.ID)}
 	if p.Hold != "" {
 		keys = append(keys, paymentKey(p.Hold))
@@ -264,6 +264,12 @@ func (j *job) addPosting(p *ledgerclient.Posting) error {
 	if p.Refund != "" {
 		keys = append(keys, refundKey(p.Refund))
 	}
+	return keys
+}
+
+// addPosting counts a posting towards the first of its ids that the file has.
+func (j *job) addPosting(p *ledgerclient.Posting) error {
+	keys := keysOf(p)
 	key, r := keys[0], record{}
 	for _, candidate := range keys {
 		data, err := j.work.Get(candidate)
