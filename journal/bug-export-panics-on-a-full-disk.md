@@ -9,6 +9,8 @@
 **Fix.** The work directory's file system is wrapped in Pebble's `OnDiskFull`, which says so and exits. A checkpoint is atomic, so that is an interruption like any other.
 Checking the free room before each checkpoint was rejected: compactions write meanwhile, and so do other programs.
 
-**Test.** `TestAFullDiskEndsTheCommandWithItsCauseAndKeepsTheLastCheckpoint`. The fix costs nothing that we could name.
+**Test.** `TestAFullDiskEndsTheCommandWithItsCauseAndKeepsTheLastCheckpoint`.
+
+**Cost.** The command ends as if it were killed, as it did before. So the trail has the outcome `unknown`, and `export ledger` leaves its pin, which keeps backups from that store for two minutes. A second independent model pointed that out.
 
 Index: the books | Pebble's panic on a full disk hid its cause

@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/engine/command"
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 )
 
 // Times of day, in Unix milliseconds. The cluster's is 15 January 2027.
@@ -212,4 +213,17 @@ func TestOnlyAWriterImportsAndNeverFromAScript(t *testing.T) {
 	if (command.Draft{Code: command.OpImportHold, Names: words("h a b"), Numbers: []int64{0, 5}, Values: words("5 -5")}).Pack().Valid() {
 		t.Error("the leader takes a hold of -5")
 	}
+}
+
+func TestACursorOfOneImportIsNotThatOfAnother(t *testing.T) {
+	cursorOf := func(history string) string {
+		w := newImportingWorld(t)
+		w.expectCode("", resendAt(noonOfMarch1, history))
+		return w.last.LastPosting().String()
+	}
+	var seen error
+	if first := cursorOf("OPEN a 0;OPEN b 0"); first == cursorOf("OPEN b 0;OPEN a 0") {
+		seen = fmt.Errorf("two clusters have other postings at the cursor %s", first)
+	}
+	known.Bug(t, "second-import-repeats-a-cursor", "other postings at the cursor", seen)
 }

@@ -42,10 +42,9 @@ func (m *machine) nextCursor() posting.Cursor {
 	today := uint64(max(m.now.OfDay(m.skew).Millis(), 1))
 	least := max(m.lastPosting.Time, m.postingFloor)
 	next := posting.Cursor{Time: max(least, today), Number: m.lastPosting.Number + 1}
-	if next.Number == m.lastFork && today <= least && !m.resending.dated {
+	if next.Number == m.lastFork && today <= least {
 		// The postings' time stands still, so only a step can tell the new ones from lost ones with their numbers.
 		// Its size depends on the time of day, since an earlier fork from the same position has taken a step too.
-		// A dated posting takes none, which would put it after the rest of its import.
 		next.Time += 1 + today%maxForkStepMillis
 	}
 	return next

@@ -38,10 +38,13 @@ func TestTheTrailIsKeptForAsLongAsPostings(t *testing.T) {
 }
 
 func TestNoTrailIsWrittenBeforeItsFormatOrWithoutRoom(t *testing.T) {
-	x := NewExecutor(noRecords{}, Entry{Format: format.Fifth}, time.Minute, keyhash.Secret{})
+	x := NewExecutor(noRecords{}, Entry{Format: format.Oldest}, time.Minute, keyhash.Secret{})
 	entries := []trail.Entry{{Outcome: trail.OK}}
-	if refusal := x.KeepTrail(entries); !strings.HasPrefix(refusal, "ERR") || x.Size() > 0 {
-		t.Errorf("format 8 gives %q", refusal)
+	for active := format.Oldest; active < format.Sixth; active++ {
+		x.Activate(active)
+		if refusal := x.KeepTrail(entries); !strings.HasPrefix(refusal, "ERR") || x.Size() > 0 {
+			t.Errorf("format %d gives %q", active, refusal)
+		}
 	}
 	x.Activate(format.Sixth)
 	if x.RefuseGrowth("full"); x.KeepTrail(entries) != "full" || x.Size() > 0 {

@@ -35,7 +35,7 @@ func TestAGatewayTellsTheLogsOfLateWritesUnlessTheyMayBeOfAnOlderRelease(t *test
 }
 
 func TestAGatewayTellsItsLeaderOfItsWindowUnlessThatMayBeOfAnOlderRelease(t *testing.T) {
-	for _, active := range []format.Version{format.Fifth, format.Sixth} {
+	for _, active := range []format.Version{format.Fourth, format.Fifth, format.Sixth} {
 		w := startInFormat(t, active)
 		told := func() bool {
 			return slices.ContainsFunc(seen[*wire.Hello](w), func(h *wire.Hello) bool { return h.Window.Bytes > 0 && h.Window.Delay > 0 })

@@ -29,14 +29,16 @@ func (d listenerKind) callAsShop() caller {
 	return c
 }
 
-func TestAUserWithRightsCannotLogInBeforeFormat9(t *testing.T) {
-	_, bank := withShop(t, format.Fifth)
-	for _, login := range []string{"AUTH shop ", "HELLO 3 AUTH shop "} {
-		if reply := bank.say(login + testSecret).read(); !strings.HasPrefix(reply, "-") || !strings.Contains(reply, "needs format 10") {
-			t.Errorf("%s gives %s", login, reply)
+func TestAUserWithRightsCannotLogInBeforeFormat10(t *testing.T) {
+	for active := format.Oldest; active < format.Sixth; active++ {
+		_, bank := withShop(t, active)
+		for _, login := range []string{"AUTH shop ", "HELLO 3 AUTH shop "} {
+			if reply := bank.say(login + testSecret).read(); !strings.HasPrefix(reply, "-") || !strings.Contains(reply, "needs format 10") {
+				t.Errorf("%s gives %s", login, reply)
+			}
 		}
+		bank.say("TRANSFER t ann tax 1").expect("99")
 	}
-	bank.say("TRANSFER t ann tax 1").expect("99")
 }
 
 func TestReadsThatWouldBeMergedAreJudgedOneByOne(t *testing.T) {

@@ -88,7 +88,7 @@ var ledgerQuestions = []step{
 	{"BALANCE mint dora cafe", "[[1 0] [33 7] [9 0]]"}, {"GET archived", "value"},
 	{"ACCOUNT dora", "map[asset:USD available:33 floor:-20 held:7 state:open]"}, {"ACCOUNT mint", "map[asset:USD available:1 floor:none held:0 state:frozen]"},
 	{"OPEN dora 50 FLOOR -20 ASSET USD STRICT", "0"}, {"OPEN dora 33 FLOOR -20 ASSET USD STRICT", "EXISTS"},
-	{"LOOKUP order", "map[amount:40 cursor:*-16 from:dora legs:2 memo:coffee refunded:35 state:posted"}, {"LOOKUP tab", "map[amount:10 captured:5 * held:7 * memo:table *state:held"},
+	{"LOOKUP order", "map[amount:40 cursor:*-16 from:dora legs:2 memo:coffee refunded:35 state:posted"}, {"LOOKUP tab", "map[amount:10 captured:5 * held:7 * memo:table state:held"},
 	{"POST order MEMO coffee LEGS dora cafe 40 cafe mint 1", "map[amount:40 balance:10 cursor:*-16 replayed:1"}, {"POST foreign LEGS dora bob 1", "WRONGASSET"},
 	{"POST round HOLD tab KEEP MEMO tea LEGS dora cafe 5", "map[amount:5 balance:13 cursor:*-22 replayed:1"},
 	{"STATEMENT cafe", "[[*-23 [kind transfer id again *-22 [kind capture id round * memo tea asset USD *-18 [*-17 [*-16 [*-15 [kind open"},
@@ -120,9 +120,9 @@ func expectLedger(t *testing.T, d *demotest.Demo, v format.Version) {
 	if v < format.Third {
 		return
 	}
-	cards := 0
+	cards, paid := 0, ""
 	if v >= format.Fifth {
-		cards = cardPostings
+		cards, paid = cardPostings, "paid:5 refundable:5 "
 		ask(t, d, cardQuestions)
 	}
 	for command, want := range map[string]int{"XRANGE postings - +": 23 + cards, "STATEMENT bob": 4, "STATEMENT dora": 7} {
@@ -130,7 +130,7 @@ func expectLedger(t *testing.T, d *demotest.Demo, v format.Version) {
 			t.Errorf("%s gave %s, want %d postings", command, got, want)
 		}
 	}
-	behindCards := strings.NewReplacer("*-22 ", fmt.Sprintf("*-%d ", 22+cards), "*-23 ", fmt.Sprintf("*-%d ", 23+cards))
+	behindCards := strings.NewReplacer("memo:table ", "memo:table "+paid, "*-22 ", fmt.Sprintf("*-%d ", 22+cards), "*-23 ", fmt.Sprintf("*-%d ", 23+cards))
 	for _, s := range ledgerQuestions {
 		ask(t, d, []step{{s.command, behindCards.Replace(s.reply)}})
 	}
