@@ -40,6 +40,7 @@ These are three alternating runs on the demo, with all processes and the client 
 | payments on another | 45/66; 46/59; 46/96 | 47/78; 54/96; 53/96 |
 
 The other connection's 2 to 8 ms may be the shared cores or the withheld answers; we did not separate them. A parked batch takes a second entry, and a parked script runs twice. A heavy batch with a lifetime or a script waits whole. The peak has no key with a lifetime, and was not run.
+Long pipelines of such writes are slower too. In two runs each, 200,000 EXPIREs took 6.4 and 6.7 s where they had taken 4.8 and 5.1, and as many SETs with EX took 5.8 and 9.6 s against 7.3 and 5.0. A hundred of 200 KB took 3.5 and 3.2 s against 1.7 and 1.9. None was refused.
 Where an entry is released much sooner than most clocks answer, as with one site and far entry points, withheld answers can be late by that difference.
 
 ## Tests
