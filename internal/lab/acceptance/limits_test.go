@@ -1,24 +1,19 @@
 package acceptance
 
 import (
-	"path/filepath"
+	"os/exec"
+	"strings"
 	"testing"
 
 	"holdout/internal/lab/demotest"
 )
 
-// An import takes a released hold off its payer's sums if its row has a day.
-func TestAnExportGivesNoDayToAHoldFromBeforeItsPayersSums(t *testing.T) {
+func TestAServerRefusesToStartWithTooFewDescriptors(t *testing.T) {
 	t.Parallel()
-	d := demotest.Start(t, "--no-delay", "--stores=1")
-	must(t, transact(t.Context(), d.Client("nyc"), []string{
-		"OPEN ann 1000 MONTHLY 100", "OPEN bob 1000 MONTHLY 100", "HOLD dropped ann bob 100", "HOLD kept bob ann 100",
-		"ALTER off ann MONTHLY NONE", "ALTER on ann MONTHLY 100", "HOLD later ann bob 100",
-	}))
-	rows, _ := exportedLedger(t, d, filepath.Join(t.TempDir(), "ledger.jsonl"))
-	for id, counted := range map[string]bool{"dropped": false, "kept": true, "later": true} {
-		if row := rows["hold"+id]; row == nil || (row["day"] != "") != counted {
-			t.Errorf("the hold %s is exported as %v", id, row)
-		}
+	c := newPlainCluster(t, "ash")
+	args := append([]string{"-c", `ulimit -n 100 && exec "$@"`, "sh", demotest.Binary(t)}, c.args("serve", "ash/store-0")...)
+	store := demotest.Spawn(t, exec.Command("sh", args...))
+	if err := store.Wait(); err == nil || !strings.Contains(store.Output(), "the limit on open files is 100") {
+		t.Errorf("it ended with %v: %s", err, store.Output())
 	}
 }
