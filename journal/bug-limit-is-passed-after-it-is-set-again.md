@@ -20,4 +20,4 @@ Index: commands and scripts | an account notes the posting at which its sums beg
 **Tests.** `TestAHoldFromBeforeALimitWasSetAgainMakesNoRoomUnderIt` and `TestAnExportGivesNoDayToAHoldFromBeforeItsPayersSums`. The three models of the ledger follow the rule.
 `TestTheSumsAreKeptWhileEitherLimitIsSet` had asserted the bug, with a sum that fell from 5 to 0.
 
-**Cost.** It needs format 10, so sums that began in format 9 still have the fault until their holds end or the month does. The number adds up to 9 bytes to the account's record and postings, until its first debit with nothing held.
+**Cost.** It needs format 10. We first left format 9 as it was, and a second independent model passed a limit there with the new code alone. So format 9 now refuses to remove both limits while money is held (`TestFormat9DropsNoSumsThatHaveAnOpenHold`), which stops a documented command until `finish-upgrade`. Nothing can mend an account whose sums release 1.4.0 dropped, and that got new ones before format 10: its old holds can still come off them, until the month ends. The number adds up to 9 bytes to the account's record and postings, until its first debit with nothing held.

@@ -13,6 +13,9 @@ We first meant to compare LOOKUP's cursor with the receipt's. That pays twice if
 
 Going through every kind of write showed two more faults. A write with ALL was left out as a survivor even if another command had taken its id. And a surviving SET was sent again, while a later INCRBY of its key was left out as a survivor. Earlier writes of that key are now left out too.
 
+A second independent model then broke that fix twice. A MULTI was left out whole although only one of its commands had survived, as a repeat of an earlier write. And after a HOLD had got a new id, its CAPTURE paid the other client's hold, since only refunds were told to follow.
+The row now leaves out one command, and every command follows a new id. The test had others take only ids that nothing named later, and it resent in format 10 even where it had written in 9.
+
 **Test.** `TestTheRunbookBringsBackEveryKindOfWriteExactlyOnce` has a client that knows only what it sent and was answered. It loses the writes from each position on, in formats 9 and 10, with and without other clients that open its accounts and take its ids.
 `TestTheRunbookSaysWhatItsTestsFollow` fails if one of the sentences changes. The test on real processes now has a leg of 0, a sweep of 53 legs and an OPEN with a limit.
 

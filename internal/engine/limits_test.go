@@ -172,6 +172,13 @@ func TestAHoldFromBeforeALimitWasSetAgainMakesNoRoomUnderIt(t *testing.T) {
 	}
 }
 
+func TestFormat9DropsNoSumsThatHaveAnOpenHold(t *testing.T) {
+	w := newBank(t, format.Fifth)
+	w.expectCode("", "ALTER on a DAILY 50 MONTHLY 50", "HOLD h a b 10", "ALTER one a MONTHLY NONE", "ALTER raise a DAILY 9999")
+	w.expectUndone(mustParse(t, "ALTER off a DAILY NONE"), "ERR", "finish-upgrade")
+	w.expectCode("", "RELEASE h", "ALTER off a DAILY NONE")
+}
+
 func TestAnAccountNamesTheBeginningOfItsSumsOnlyInFormat10AndWhileThatMatters(t *testing.T) {
 	since := func(w *world) uint64 {
 		a, _ := schema.AccountOf([]byte("aa"), w.stored["aa"].Value)

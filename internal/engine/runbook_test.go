@@ -20,11 +20,12 @@ var followedRules = []string{
 	"Replace ALL and UPTO by the amounts in the receipt's `amount` and `all`.",
 	"Keep every leg of 0, but if ALL makes the first leg 0, drop the legs before the first that moved money, or the command if none did.",
 	"Give each CAPTURE the amount that it paid, and replace a script by the commands that it ran. Of a MULTI or a script, keep only the parts that succeeded.",
-	"So first LOOKUP the payment in its MULTI or read its key. If it has survived, leave it out, with all earlier writes of that key.",
+	"So first read its key, or LOOKUP a payment in its MULTI that repeated no earlier write. If it has survived, leave it out, with all earlier writes of that key.",
 	"RESEND an ALTER with a new id, for its floor and limits, except those that a later ALTER on any list sets.",
 	"Unless the error says `only the limits differ`, also pay in the balance from an UNLIMITED account.",
 	"Send that command alone, without RESEND, exactly as you first sent it, with any ALL or UPTO.",
-	"If it succeeds, the write has survived, so leave it out. If it gets IDCONFLICT too, another command has taken the id: use a new one",
+	"If it succeeds, that command has survived, so RESEND the rest of its MULTI without it. If it gets IDCONFLICT too, another command has taken the id: use a new one",
+	"Once a write has a new id, every later command that names it must name the new one: CAPTURE, RELEASE, ADJUST, POST with HOLD, and a refund, which also drops its AT.",
 }
 
 func TestTheRunbookSaysWhatItsTestsFollow(t *testing.T) {
@@ -84,7 +85,8 @@ func (a answered) named() string {
 
 type runbookClient struct {
 	*world
-	list [][]answered
+	list    [][]answered
+	renamed []string // the ids that others have taken
 }
 
 // write sends a line, which is a script if it begins with EVAL, and does step 2 for it.
@@ -147,6 +149,9 @@ var blamed = regexp.MustCompile(`^ERR .* command (\d+) of its MULTI got: (\w+)`)
 // resend sends one write, and follows the table. The writes come in their order, so none waits for another.
 func (c *runbookClient) resend(write []answered, later [][]answered) {
 	write = slices.DeleteFunc(write, func(a answered) bool { return a.named() == "" })
+	for i := range write {
+		write[i].line = c.withNewIDs(write[i].line)
+	}
 	if len(write) == 0 {
 		return
 	}
@@ -166,19 +171,33 @@ func (c *runbookClient) resend(write []answered, later [][]answered) {
 	part := &write[number-2]
 	switch w := strings.Fields(part.line); match[2] {
 	case "IDCONFLICT":
-		if code := c.send(part.line); code == "" {
-			return
-		} else if code != "IDCONFLICT" {
+		switch code := c.send(part.line); code {
+		case "":
+			write = slices.Delete(write, number-2, number-1)
+		case "IDCONFLICT":
+			c.renamed = append(c.renamed, w[1])
+		default:
 			c.t.Fatalf("%.200s, sent as at first, gets %s", part.line, code)
 		}
-		w[1] += "-anew"
-		part.line = strings.Join(w, " ")
 	case "EXISTS":
 		write = slices.Replace(write, number-2, number-1, insteadOfOPEN(w, string(reply.Text), later)...)
 	default:
 		c.t.Fatalf("%.200s gets %s", line, show(reply))
 	}
 	c.resend(write, later)
+}
+
+func (c *runbookClient) withNewIDs(line string) string {
+	w := strings.Fields(line)
+	for i := 0; i < len(w); i++ {
+		if !slices.Contains(c.renamed, w[i]) {
+			continue
+		}
+		if w[i] += "-anew"; i+1 < len(w) && w[i+1] == "AT" {
+			w = slices.Delete(w, i+1, i+3)
+		}
+	}
+	return strings.Join(w, " ")
 }
 
 // insteadOfOPEN takes the words of one whose options all have a value.
@@ -216,22 +235,27 @@ func everyKindOfWrite() []string {
 		"POST by-id REFUND fee LEGS b a 1", "POST by-cursor REFUND fee AT $cursor LEGS b a 2", "POST by-hold REFUND most DRAWS LEGS b limited 3", "POST of-sweep REFUND sweep LEGS b a 1",
 		"TRANSFER in-multi a b 1;TRANSFER refused c b 900;POST all-in-multi LEGS a b 1 limited a ALL;INCRBY count 10",
 		"EVAL TRANSFER in-script a b 1;HOLD up-to a b UPTO 3;CAPTURE up-to;POST all-in-script LEGS b a ALL;INCRBY count 100",
+		"HOLD again a b 4", "POST repeated LEGS a c 1 c b ALL", "CAPTURE again;POST repeated LEGS a c 1 c b ALL",
 		"ALTER freeze limited STATE FROZEN CEILING NONE",
 	}
 }
 
 func TestTheRunbookBringsBackEveryKindOfWriteExactlyOnce(t *testing.T) {
 	writes := everyKindOfWrite()
+	others := []string{"OPEN limited 0", "OPEN funded 0", "OPEN sink 0", "HOLD part mint sink 9", "HOLD back mint sink 9", "HOLD most mint sink 9"}
+	for _, id := range []string{"fee", "two", "first-is-0"} {
+		others = append(others, "TRANSFER "+id+" mint sink 1")
+	}
 	for _, v := range []format.Version{format.Fifth, format.Sixth} {
 		for survivors := range len(writes) + 1 {
-			for _, meanwhile := range [][]string{nil, {"OPEN limited 0", "OPEN funded 0", "RESEND;ALTER two mint FLOOR NONE", "RESEND;ALTER first-is-0 mint FLOOR NONE"}} {
+			for _, meanwhile := range [][]string{nil, others} {
 				c := runbookClient{world: newBank(t, v)}
 				c.expectCode("", "OPEN c 0", "OPEN mint 0 UNLIMITED")
 				var backup *world
 				for i, line := range append(writes, expiry) {
 					if i == survivors {
 						backup = c.restored()
-						backup.x.Activate(v)
+						backup.failOverIn(v)
 					}
 					if line == expiry {
 						c.resumeAndSweep()
@@ -243,7 +267,7 @@ func TestTheRunbookBringsBackEveryKindOfWriteExactlyOnce(t *testing.T) {
 				}
 				want := c.books()
 				c.world = backup
-				for _, line := range meanwhile { // other clients open the accounts, and take an id, unless those have survived
+				for _, line := range meanwhile { // other clients open the accounts, and take ids, unless those have survived
 					c.send(line)
 				}
 				c.resendAll()
