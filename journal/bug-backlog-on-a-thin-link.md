@@ -1,6 +1,7 @@
 # Small writes stop if the leader dies just after a voter's link has become thin
 
-**Not fixed, and now a stated limit.** Links this thin are under [a stated minimum](min-link-rate.md).
+**Still open.** It was listed as a limit for a while, since links this thin are under [a stated minimum](min-link-rate.md). But a thin link is an ordinary fault, and promise 5 has no exception for it.
+Another independent model has since shown it on release 1.4.0 with default settings and no paused follower. Writes paused for 47 and 50 s at 0.15 Mbit/s with eight clients, and for 17 s at 1.1 Mbit/s with forty. No further fix has been tried.
 
 **Who found it.** An independent model testing the voting rules saw 16 s without a write, twice, and left it as a lead.
 
@@ -48,4 +49,4 @@ It would not help where no panel can outvote the thin voter, or before format 8.
 
 **Test.** `TestWritesResumeWhenTheLeaderDiesJustAfterALinkThins` is expected to fail. Its control, with a link that carries the load, must pass.
 
-Index: availability | small writes stop if the leader dies just after a link thins; now a stated limit
+Index: availability | small writes stop if the leader dies just after a link thins; open

@@ -1,6 +1,6 @@
 # One huge write stopped all writes while it crossed a thin link
 
-**Not fixed, and now a stated limit.** Links this thin are under [a stated minimum](min-link-rate.md). The clearance and the abandoning that are described here were deleted with that change.
+**Still open.** It was listed as a limit for a while, since links this thin are under [a stated minimum](min-link-rate.md). But a thin link is an ordinary fault, and promise 5 has no exception for it. The clearance and the abandoning that are described here were deleted when the minimum came in, and no fix has been tried since.
 
 **How it showed.** An independent review worked it out from the code, and a second showed it in the voting simulator. One voter of five has links of 2 Mbit/s, the leader takes one write of 4 MB, and another site dies.
 Writes had not resumed 10 s later, which breaks promise 5. No answer was wrong.
@@ -97,4 +97,4 @@ A second review tried to make the 10 s cost a copy or an election on steady link
 All were served with the demo's delays (1.1 s), with round trips of 200 and 400 ms (2.7 s), and with every link at 7 to 10 Mbit/s. Beside a stream of 100 KB writes, one voter's link of 7.5 Mbit/s had four of six refused, and one of 5.5 all six.
 The demo's links have no slow start, so real TCP over long round trips is still untried.
 
-Index: availability | all writes waited while a huge one crossed a voter's thin link; now a stated limit
+Index: availability | all writes waited while a huge one crossed a voter's thin link; open

@@ -1,6 +1,6 @@
 # A repeated bulk load into a thin link can stop a gateway's other writes
 
-[Windows of bytes](one-flow-control.md) have replaced the volume. They have the same bug. It is not fixed, but is now a stated limit, since links this thin are under [a stated minimum](min-link-rate.md).
+[Windows of bytes](one-flow-control.md) have replaced the volume. They have the same bug. It was listed as a limit for a while, since links this thin are under [a stated minimum](min-link-rate.md). But a thin link is an ordinary fault, so it is an open bug again.
 
 **Who found it.** An independent model testing [the fix for a burst into a thin link](bug-thin-follower-starves-a-gateway.md).
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"holdout/internal/posting/stored"
 )
 
@@ -145,6 +146,36 @@ func TestAScriptFetchesOnlyTheCursorsThatItMayRefund(t *testing.T) {
 	if got := show(w.do(hidden)); got != show(replyUndeclaredCursor) {
 		t.Errorf("a cursor that the script has put together gave %s", got)
 	}
+}
+
+func TestAScriptFetchesACommandOnceForAllItsCursors(t *testing.T) {
+	const legs, cursors = 500, 100
+	w := newHistoryBank(t)
+	w.expect("OPEN c 0 UNLIMITED", "1")
+	w.pay("TRANSFER payroll" + strings.Repeat(" c b 1", legs))
+	fetchedFor := func(count uint64) (bytes int) {
+		var cited string
+		last := w.last.LastPosting()
+		for i := range count {
+			cited += fmt.Sprint(" ", last.Time, "-", last.Number-i)
+		}
+		script, _ := Script([]byte("REFUND"), words(strings.Repeat("r ", cursors)+"payroll b c"), words(cited), false)
+		for _, key := range Missing([]Command{script.By(nil, format.Fifth)}, Records{}) {
+			if key[0] == stored.CitationNamespace {
+				bytes += len(w.answer(key))
+			}
+		}
+		return bytes
+	}
+	one, all := fetchedFor(1), fetchedFor(cursors)
+	if one < legs {
+		t.Fatalf("one cursor fetches %d bytes, which cannot be the payroll", one)
+	}
+	var seen error
+	if all > 10*one {
+		seen = fmt.Errorf("%d cursors fetch the payroll %d times", cursors, all/one)
+	}
+	known.Bug(t, "one-script-holds-up-all-large-writes", "fetch the payroll", seen)
 }
 
 func TestAResentRefundFindsItsOriginalUnderANewCursor(t *testing.T) {

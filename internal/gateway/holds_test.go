@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -66,4 +68,16 @@ func TestAPaymentDoesNotWaitForHOLDSThatWasReadAheadUnlessItsAccountChanges(t *t
 	w, c = withPreview(t, "HOLDS a", "HOLD h a b 5")
 	w.release()
 	c.expect("999", "[]", "994", "[[h [state held...", "993")
+}
+
+// Each further read costs the connection a round trip, and one that falls behind is refused.
+func TestAPaymentThatTouchesNoHoldLeavesHOLDSReadAhead(t *testing.T) {
+	w, c := withPreview(t, "HOLDS a", "TRANSFER second a b 1")
+	w.release()
+	c.expect("999", "[]", "998", "[]", "997")
+	var again error
+	if reads := seen[*wire.Read](w); len(reads) > 2 {
+		again = fmt.Errorf("two HOLDS took %d reads", len(reads))
+	}
+	known.Bug(t, "holds-are-refused-on-an-idle-cluster", "two HOLDS took", again)
 }

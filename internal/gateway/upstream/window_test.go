@@ -114,5 +114,5 @@ func TestWritesThatLoggedNothingDoNotRaiseTheWindow(t *testing.T) {
 	if commands := r.fillWindow(func() {}); commands > 8 {
 		seen = fmt.Errorf("there is room for %d commands, want 8", commands)
 	}
-	known.Limit(t, "repeated-load-opens-the-volume", "there is room for", seen)
+	known.Bug(t, "repeated-load-opens-the-volume", "there is room for", seen)
 }

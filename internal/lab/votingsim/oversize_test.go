@@ -18,7 +18,7 @@ func TestStoriesBelowTheMinimumLinkRate(t *testing.T) {
 		var seen error
 		for paths := []*prose.Path{{}}; len(paths) > 0; paths = append(paths[1:], paths[0].Branches()...) {
 			if err := story.Tell(paths[0], Options{}); err != nil {
-				known.Limit(t, "huge-write-on-a-thin-link", broken, err)
+				known.Bug(t, "huge-write-on-a-thin-link", broken, err)
 				seen = err
 			}
 		}
@@ -62,7 +62,7 @@ func TestWritesResumeWhenALinkThinsUnderAHugeOneAndASiteIsLost(t *testing.T) {
 		The links from X to F carry 1.1 Mbit/s.
 		The leader takes 1 writes of 4,000,000 bytes, 1 a second.
 		1 s passes. Y dies. 1 s passes. Within 9 s, writes resume.`))
-	known.Limit(t, "huge-write-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
+	known.Bug(t, "huge-write-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
 }
 
 // Only Y can be elected. It cannot know whether X had committed the write, which needs 29 s to reach F.
@@ -72,7 +72,7 @@ func TestWritesResumeWhenTheLeaderDiesAndAHugeWriteMustCrossAThinLink(t *testing
 		The links from F to the sites carry 1.1 Mbit/s.
 		The leader takes 1 writes of 4,000,000 bytes, 1 a second.
 		1 s passes. X dies. 1 s passes. Within 9 s, writes resume.`))
-	known.Limit(t, "huge-write-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
+	known.Bug(t, "huge-write-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
 }
 
 // Small writes do the same. They go on without F until its link shows a limit, and Y can release nothing until F has them: 3 MB need 22 s.
@@ -88,5 +88,5 @@ func TestWritesResumeWhenTheLeaderDiesJustAfterALinkThins(t *testing.T) {
 	if err := tell("100"); err != nil {
 		t.Fatal(err)
 	}
-	known.Limit(t, "backlog-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, tell("1.1"))
+	known.Bug(t, "backlog-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, tell("1.1"))
 }
