@@ -20,7 +20,7 @@ A store applies effects without reading, so it did not know the old deadline, wh
 | **Keep the deadline in the record of the ended hold** | It costs about six bytes for each such hold. No message changes, and the redo log has it too. |
 
 The entry now goes in the same batch as the open record. A hold that ends before the next flush reaches neither, thanks to [the write-back table](store-write-path.md).
-An ADJUST that moves a deadline still leaves the old entry until its time, and so does a hold that ends before format 7.
+An ADJUST that moves a deadline still left the old entry until its time, [until format 10](bug-extended-holds-delay-expiry.md), and so does a hold that ends before format 7.
 
 ## Mass expiry
 

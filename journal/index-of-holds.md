@@ -17,7 +17,7 @@ A third of the peak's writes are steps of holds, so an index must cost little fo
 
 The log first reads the account, and asks no further if it holds nothing.
 
-An entry waits in memory, in a map by payer that has a B-tree for each payer with several, and goes to Pebble in the same batch as its record. A hold that ends before that write-back costs one insertion and one deletion there.
+The entries in memory have since [moved into the segments and the write-back lists](bug-a-run-of-holds-stalls-all-writes.md). At first, an entry waited in a map by payer that had a B-tree for each payer with several, and went to Pebble in the same batch as its record. A hold that ends before that write-back costs one insertion and one deletion there.
 That is needed because the write-back lists are in no order. To search those would take time in proportion to the recent holds of all accounts. A reader takes a copy-on-write snapshot of its payer's entries *before* it opens its view, so an entry that moves to Pebble meanwhile is seen in at least one of the two.
 
 Two details would have been bugs:
