@@ -12,7 +12,7 @@
 - A read of holds is charged for all that it passes. After two steps' worth it leaves the short workers, and begins anew among the long ones.
 - A write-back counts its deletions by payer and by deadline, and a reader reports a long run that it meets. A goroutine then covers each gap of 256 tombstones or more with a range deletion, over which Pebble jumps.
 
-A lone HOLDS now takes 17 ms in that case, on three cores.
+In two runs of that case on three cores, a lone HOLDS now took 17 and 80 ms, and the statements at most 0.3 s.
 
 ## What we tried first
 

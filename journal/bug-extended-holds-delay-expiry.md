@@ -17,7 +17,7 @@ The store deletes that entry with the write-back. The tombstones of one deadline
 
 A deadline can move back to where it was. If a search had already given Pebble the new entry, the pending deletion would have removed it, and the hold would never have expired. So a write-back adds the entry of each newest record again, and an addition outranks a deletion.
 
-The same case now releases a hold 0.4 s after its deadline.
+In two runs of the same case on three cores, the latest hold was released 0.4 and 1.0 s after its deadline.
 
 **Test.** `TestAHoldWhoseDeadlineMovesLeavesNoEntryBehind`.
 
