@@ -102,7 +102,7 @@ func (p *Pace) paceHolds() {
 	c, m := p.clocks, &p.now
 	m.HoldLag, m.HoldsSlowed = m.HoldLag+time.Duration(c.unproven-p.unproven), c.tooFew()
 	p.unproven = c.unproven
-	m.setHoldMargin(min(leastMargin+c.longestTrip, widestMargin))
+	m.setHoldMargin(min(leastMargin+c.tripToMost, widestMargin))
 }
 
 // setHoldMargin widens the margin no faster than time passes, so a hold that was found due stays due.
@@ -112,12 +112,8 @@ func (m *Moment) setHoldMargin(margin time.Duration) {
 	m.HoldMargin = time.Duration(holdTime - m.holdsDueBy)
 }
 
-// measureTrips bounds the longest round trip to a place in touch by the ticks, since the own clock may be wrong.
-// A far clock can be ahead by that much unnoticed, and wrong clocks can make it the median.
+// measureTrips bounds the round trip to most places by the ticks, since the own clock may be wrong.
 func (c *Clocks) measureTrips() {
-	var ticks int64
-	for _, s := range c.places {
-		ticks = max(ticks, s.answered+1-s.round)
-	}
-	c.longestTrip = time.Duration(min(ticks, roundsKept)) * TickEvery
+	ticks := c.median(roundsKept, roundsKept, func(s *source) engine.Time { return engine.Time(s.answered + 1 - s.round) })
+	c.tripToMost = time.Duration(min(max(ticks, 0), roundsKept)) * TickEvery
 }
