@@ -51,5 +51,5 @@ The tester's script had no overlap in its 30 tries, and the shortest gap was 75 
 ## What is left
 
 - A read goes by the log's time, so it can miss a key for the 0.1 s by which a racing clock can put that ahead. No lock is taken by a read.
-- With several clocks running wrong while all are set up to 0.5 s apart, a lock overlapped by up to 50 ms in 1,000 stories.
-- That long run also ended a hold early twice, by 7 and 10 ms (seeds 961 and 981 of `TestClocksThatDifferEndNoHoldEarly`). It does so without the probes too.
+- With several clocks running wrong while all are set up to 0.5 s apart, a lock overlapped by up to 50 ms in 1,000 stories, and 102 ms in 4,000.
+- That long run also [ended a hold early](bug-far-clock-ends-a-hold-early.md) twice, as it does without the probes.

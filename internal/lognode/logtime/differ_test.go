@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"holdout/internal/lab/known"
 )
 
 // All clocks are set wrongly, and then a minority run wrong. Those choose which
@@ -42,6 +44,12 @@ func seedsWith(seeds ...uint64) []uint64 {
 func TestOneWrongClockAmongClocksThatDifferGivesNoLockTwoHolders(t *testing.T) {
 	for _, seed := range seedsWith(44, 64, 117, 134, 137) {
 		afterClocksDiffered(t, seed, 1).expectNoLockEarly(fmt.Sprint("seed ", seed))
+	}
+}
+
+func TestTwoWrongClocksOfFiveThatDifferEndNoHoldEarly(t *testing.T) {
+	for _, seed := range []uint64{961, 981} {
+		known.Bug(t, "far-clock-ends-a-hold-early", "early", endsEarly("a hold", afterClocksDiffered(t, seed, math.MaxInt).holdEarly, 0))
 	}
 }
 
