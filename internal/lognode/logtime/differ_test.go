@@ -79,3 +79,23 @@ func TestAClockThatWasAwayEndsNoHoldEarly(t *testing.T) {
 	b.places[3].rate, b.places[4].rate = 3, 3
 	b.run(2 * time.Second).expectNoHoldEarly("the far clock has returned")
 }
+
+// Half of the wall clocks come to show a little more, which is too little to change the skew. One that drops out then moves their median.
+func TestAFailoverTakesNothingFromALifetime(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		b := newBench(t, 8)
+		for _, p := range b.places {
+			p.out, p.back = grain, grain
+		}
+		b.probes = true
+		b.run(time.Second).lead(time.Second, 0).run(time.Second)
+		for _, p := range b.places[4:] {
+			p.set(42 * time.Millisecond)
+		}
+		b.run(time.Second).failOver(2*time.Second, restarts, func() { b.places[1].silent = true }).run(3 * time.Second)
+		b.expectNoLockEarly(fmt.Sprint("the leader restarts: ", restarts))
+		if b.expectTrue(time.Duration(closeEnough), "after the failover"); b.ahead > 0 {
+			t.Errorf("the log's time is %v ahead", b.ahead)
+		}
+	}
+}

@@ -224,6 +224,7 @@ func (p *Pace) measureVacancy(stopwatch, since engine.Time) bool {
 	if low > below && (base < low-closeEnough || base > high+closeEnough) {
 		base = low
 	}
+	base = min(base, high) // the skew may be off by closeEnough, and every open lifetime would lose that
 	// Clocks that were cut off from the last leader ran through the vacancy too. Their ties are old, so they may only shorten it.
 	// That takes more than half: a later leader may count what is lost here, and so end early what began in between.
 	if old := byTies(below, below)[median]; low == below && old > below && base > byTies(below, above)[len(most)/2]+closeEnough {
