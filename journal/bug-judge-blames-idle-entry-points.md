@@ -14,4 +14,6 @@ Index: how it is tested | sound runs with `--shift-to` or `--writes 0` were call
 
 **The other flags.** No other combination was misjudged. We also planted the seven bugs of `TestPlantedBugsAreCaught` under eight groups of options, which between them set every flag that shapes the load. Each of the 56 was caught by the checks that it names. That test now keeps two of those runs with `--refs`: a sound one, and one with a second outcome.
 
-**What remains.** A rate so low that an entry point gets no write for 10 s still counts as an outage. Writes at an entry point that the load has left, and that are never answered or are given up, show only in the load's own report.
+**The first fix excused too much, in two ways.** It took a report without rates for a load without writes, which failed `TestAnOutageCannotHideAcrossTwoMarks` in another package. Now only a load that states reads and no writes is excused. And an independent model that read the change found that writes which stalled just before the shift, and never succeeded, made no gap. Now the old entry point owes the whole span if a request stayed unresolved, or if its last attempt failed. `TestAShiftExcusesNoWriteThatNeverSucceeds` failed before that.
+
+**What remains.** A rate so low that an entry point gets no write for 10 s still counts as an outage. After a shift, one unresolved request anywhere makes every entry point owe its whole span, since the report does not say where it was sent.

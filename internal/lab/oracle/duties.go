@@ -20,12 +20,13 @@ func (s Span) String() string {
 }
 
 // owe puts off a check until Finish, when the timeline is complete.
-// Each is about writes, so a load without any leaves its promise untested.
+// Each is about writes, so a load of reads alone leaves its promise untested.
+// A report that states no rates excuses nothing.
 func (t *Trial) owe(judge func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.duties = append(t.duties, func() {
-		if t.report.Options.WriteRate > 0 {
+		if o := &t.report.Options; o.WriteRate > 0 || o.ReadRate == 0 {
 			judge()
 		}
 	})
@@ -47,13 +48,15 @@ func (t *Trial) MustServe(what string, span Span, entries ...string) {
 }
 
 // whileLoaded ends a span where the load has shifted away from an entry point, and its last writes there have been answered.
+// If one of them may never have succeeded, nothing shows that writes resumed there, and the whole span is owed.
 func (t *Trial) whileLoaded(entry string, span Span) Span {
-	if o := &t.report.Options; o.Shift.To != "" && o.Shift.To != entry {
-		left := o.Warmup + o.Shift.At
-		answered := t.timeline.Writes(Span{0, left}, entry).BacklogUntil
-		span.To = max(span.From, min(span.To, max(left, answered)))
+	o := &t.report.Options
+	if o.Shift.To == "" || o.Shift.To == entry || t.report.Unresolved > 0 || t.timeline.endsInFailure(entry, span.To) {
+		return span
 	}
-	return span
+	left := o.Warmup + o.Shift.At
+	answered := t.timeline.Writes(Span{0, left}, entry).BacklogUntil
+	return Span{span.From, max(span.From, min(span.To, max(left, answered)))}
 }
 
 // MustRefuse demands that no write that is first sent within a span is

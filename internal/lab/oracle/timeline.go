@@ -171,6 +171,16 @@ func (t *Timeline) LongestGap(entry string, s Span) (longest Span) {
 	return longest
 }
 
+// endsInFailure reports that, up to a time, an attempt at a write failed in a later tick than the last acknowledgement.
+func (t *Timeline) endsInFailure(entry string, until time.Duration) bool {
+	for _, k := range slices.Backward(t.writeTicks(entry, Span{0, until})) {
+		if k.Answered+k.Failed > 0 {
+			return k.Answered == 0
+		}
+	}
+	return false
+}
+
 // firstWrite finds a write that was both first sent and acknowledged within a span.
 func (t *Timeline) firstWrite(entry string, s Span) (by time.Duration, found bool) {
 	for _, k := range t.writeTicks(entry, s) {

@@ -80,10 +80,34 @@ func TestAnEntryPointThatTheLoadHasLeftOwesOnlyItsLastAnswers(t *testing.T) {
 	}
 }
 
+func TestAShiftExcusesNoWriteThatNeverSucceeds(t *testing.T) {
+	refuse := func(trial *Trial) {
+		trial.timeline.record(&load.Request{Entry: "nyc", Due: 2500 * time.Millisecond, Done: 4 * second, Outcome: load.Unavailable})
+	}
+	for name, c := range map[string]struct {
+		end  func(*Trial) // of the last write at nyc, which the load leaves at 3 s
+		want Ruling
+	}{
+		"it gets no reply":                     {func(trial *Trial) { trial.report.Unresolved = 1 }, Broken},
+		"it is refused, and given up":          {refuse, Broken},
+		"a hold is captured after the span":    {func(trial *Trial) { refuse(trial); trial.wrote("nyc", 30*second, 30*second) }, Broken},
+		"it is refused, and then acknowledged": {func(trial *Trial) { refuse(trial); trial.wrote("nyc", 2500*time.Millisecond, 5*second) }, Kept},
+	} {
+		trial := paperTrial()
+		trial.report.Options.Shift = load.Shift{To: "lax", At: 3 * second}
+		trial.wrote("nyc", 2*second, 2*second)
+		c.end(trial)
+		trial.MustServe("the start", Span{0, 25 * second}, "nyc")
+		if got := trial.ruling(Resumes); got != c.want {
+			t.Errorf("%s: %s, want %s", name, got, c.want)
+		}
+	}
+}
+
 func TestALoadWithoutWritesTestsNoPromiseAboutThem(t *testing.T) {
 	for _, p := range []Promise{NeverGuess, Resumes} {
 		trial := paperTrial()
-		trial.report.Options.WriteRate = 0
+		trial.report.Options.WriteRate, trial.report.Options.ReadRate = 0, 1000
 		trial.MustServe("the start", Span{0, 25 * second})
 		trial.MustRefuse("a massacre", Span{25 * second, 50 * second})
 		if got := trial.ruling(p); got != Untested {
