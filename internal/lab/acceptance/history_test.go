@@ -113,7 +113,7 @@ func TestPostingsOutliveTheirIDsTheirSnapshotsAndTheirCluster(t *testing.T) {
 		t.Errorf("the seal is %s, want %s", sealed, want)
 	}
 
-	restartWith(t, d, short, 0)
+	restartWith(t, d, short, short)
 	client = d.Client("nyc")
 	demotest.Await(t, "the postings to lapse", func() error {
 		if kept, err := client.XLen(t.Context(), "postings").Result(); err != nil || kept > 0 {
