@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
@@ -69,11 +70,15 @@ func FuzzFiles(f *testing.F) {
 
 // openOnly opens a database that owns every partition, without a server around it.
 func openOnly(t testing.TB, files vfs.FS) (*DB, error) {
+	return openWithClock(t, files, simtest.Clock())
+}
+
+func openWithClock(t testing.TB, files vfs.FS, c clock.Clock) (*DB, error) {
 	owned := cluster.Loopback([]string{"one"}, nil, 1, 1).PartitionsOf("one/store-0")
 	return Open(storeconf.Environment{
 		Secret: cluster.KnownSecret,
 		Dir:    storedir.Dir{Files: files, Root: "/"}, Budget: storeconf.DivideMemory(storeconf.MinMemoryBytes), Tuning: storeconf.DefaultTuning,
-		Clock: simtest.Clock(), Log: slog.New(slog.DiscardHandler), Stop: func(err error) { t.Error(err) },
+		Clock: c, Log: slog.New(slog.DiscardHandler), Stop: func(err error) { t.Error(err) },
 	}, AppliedState{}, HoldingAll(0, owned))
 }
 

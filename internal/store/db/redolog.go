@@ -21,6 +21,10 @@ type RedoLog interface {
 // AttachedRedoLog returns what the database was opened with, or nil.
 func (d *DB) AttachedRedoLog() RedoLog { return d.redo }
 
+// bufferTime is what the buffer's segments age by. It goes by the process's timers, as the leader's wait for
+// the redo log does. By a clock that stood still no segment would come due, and writes would stop for as long.
+func (d *DB) bufferTime() time.Duration { return time.Since(d.openedAt) }
+
 // logSegments gives the redo log each segment when its time has come, and then lets the writer have it.
 //
 // All segments that are due share one sync, so slow syncs do not add up. An entry may wait for the sync under way and
@@ -35,12 +39,12 @@ func (d *DB) logSegments(ctx context.Context) {
 			d.redo.CloseFile() // so that its room can be had
 		}
 		if !d.diskFull.Load() {
-			now := d.Clock.Monotonic()
+			now := d.bufferTime()
 			logged, err := d.logDue(now, d.Tuning.KeepVersions/2-2*lastSync, false)
 			if d.Check(err) != nil {
 				return
 			} else if logged {
-				lastSync = d.Clock.Monotonic() - now
+				lastSync = d.bufferTime() - now
 				continue
 			}
 		}
