@@ -46,7 +46,7 @@ func Step(c *cluster.Cluster, facts Facts) (next *cluster.Cluster, what string) 
 	s.removeGateways()
 	for i := range s.next.Sites {
 		site := &s.next.Sites[i]
-		s.removeStores(site) // first: a store leaves one step after its last partition
+		s.removeStores(site) // first: a store leaves at least one step after its last partition
 		s.reinstateStores(site)
 		s.failStores(site)
 		s.take(site)
@@ -127,12 +127,26 @@ func (s *step) give(site *cluster.Site) {
 
 func (s *step) removeStores(site *cluster.Site) {
 	site.Stores = slices.DeleteFunc(site.Stores, func(store cluster.Store) bool {
-		done := store.Draining && store.Partitions.Len() == 0
+		done := store.Draining && store.Partitions.Len() == 0 && !s.mayHaveLastCopy(site, &store)
 		if done {
 			s.did("%s is empty, and leaves", cluster.StoreAt(site.Name, store.Number))
 		}
 		return done
 	})
+}
+
+// mayHaveLastCopy reports whether a store with no partitions must stay, since one that has left supplies nobody.
+// A store follows a partition until it has found it safe elsewhere, and the planner leaves that judgement to it.
+// One that is silent or out of service cannot judge, and may be dead, so it stays only while some partition is on no disk.
+func (s *step) mayHaveLastCopy(site *cluster.Site, store *cluster.Store) bool {
+	if r := s.Reports[cluster.StoreAt(site.Name, store.Number)]; r.Serving {
+		return r.Feed.Without(store.Suspect).Len() > 0
+	}
+	missing := cluster.AllPartitions()
+	for _, r := range s.Reports {
+		missing = missing.Without(r.Durable)
+	}
+	return missing.Len() > 0
 }
 
 func (s *step) removeGateways() {
