@@ -38,6 +38,9 @@ func (a answers) remedy(s Status, view *logapi.Status) string {
 	if cut := s.cutLinks(); cut != nil {
 		steps = append(steps, "Mend the network: "+and(cut)+".")
 	}
+	if awaited := a.awaitedRedoLogs(s.cluster, view); awaited != nil {
+		steps = append(steps, "Mend the disk of "+andProcesses(s.cluster, awaited)+", or take other work off it: see HoldoutWritesSlow in the runbooks.")
+	}
 	if stranded := a.strandedStores(s); stranded != nil {
 		steps = append(steps, fmt.Sprintf("The last voter's log no longer reaches back to %s. Empty no store. If no other site can supply a copy, "+
 			"`holdout recover` goes on from the stores: see \"The last log is lost\" in docs/maintenance.md.", andProcesses(s.cluster, stranded)))

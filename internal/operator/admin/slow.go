@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"slices"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -30,8 +33,8 @@ func (a answers) slowParts(c *cluster.Cluster, leader voting.Survey) (list conce
 				sync = time.Duration(store.SyncSeconds * float64(time.Second))
 			}
 		}
-		if store := a.stores[p]; store != nil && store.RedoLagSeconds > wire.CrashLossBound.Seconds() {
-			list.notice(runbook, "The redo log of %s is %.0f s behind. Writes wait for it unless another voter's stores keep up.", p, store.RedoLagSeconds)
+		if a.redoLogLags(p) {
+			list.notice(runbook, "The redo log of %s is %.0f s behind. Writes wait for it unless another voter's stores keep up.", p, a.stores[p].RedoLagSeconds)
 		}
 		if sync != 0 {
 			list.notice(runbook, "The disk of %s takes %d ms to sync. Mend it, or take other work off it.", p, sync.Milliseconds())
@@ -44,4 +47,23 @@ func (a answers) slowParts(c *cluster.Cluster, leader voting.Survey) (list conce
 		list.notice(runbook, "For %d%% of the time or more, %s cannot run. Look for a CPU quota, or for other work on the same machine.", least, andProcesses(c, starved))
 	}
 	return list
+}
+
+func (a answers) redoLogLags(p cluster.Process) bool {
+	return a.stores[p] != nil && a.stores[p].RedoLagSeconds > wire.CrashLossBound.Seconds()
+}
+
+// awaitedRedoLogs names the stores that a leader which takes writes is waiting for. It waits for none while one voter's all keep up.
+func (a answers) awaitedRedoLogs(c *cluster.Cluster, view *logapi.Status) (stores []cluster.Process) {
+	if !view.Writable || c.Format < format.Sixth {
+		return nil
+	}
+	for _, site := range view.Voters {
+		lagging := slices.DeleteFunc(c.Stores(site), func(p cluster.Process) bool { return !a.redoLogLags(p) })
+		if len(lagging) == 0 {
+			return nil
+		}
+		stores = append(stores, lagging...)
+	}
+	return stores
 }

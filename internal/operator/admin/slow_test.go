@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/voting/quorum"
 )
 
@@ -43,6 +44,29 @@ func TestStatusWarnsOfTheLastTwoSitesWhileTheOnlyEntryPointIsDown(t *testing.T) 
 		survey := &a.logs["a"].Outlook.Voting
 		survey.Voters, survey.Fit = quorum.Seat(scene.voters, witness), survey.Fit&^scene.away
 		if s := a.sumUp(c); strings.Contains(s.String(), "Losing a or b stops writes") != scene.warns {
+			t.Errorf("%+v:\n%v", scene, s)
+		}
+	}
+}
+
+func TestStatusNamesTheRedoLogsThatWritesWaitFor(t *testing.T) {
+	c := cluster.Loopback(everybody, []string{"x"}, 1, 1000)
+	for _, scene := range []struct {
+		format         format.Version
+		slow           []cluster.Process
+		reason, remedy string
+	}{
+		{format.Sixth, []cluster.Process{"a/store-0", "b/store-0", "c/store-0"}, "writes wait for the redo log of a/store-0", "HoldoutWritesSlow"},
+		{format.Sixth, []cluster.Process{"a/store-0", "b/store-0"}, "no gateway is in touch", "All that is needed runs"},
+		{format.Fifth, []cluster.Process{"a/store-0", "b/store-0", "c/store-0"}, "no gateway is in touch", "All that is needed runs"},
+	} {
+		c.Format = scene.format
+		a := healthy(c)
+		a.gateways["x/gateway"].Writable = false
+		for _, p := range scene.slow {
+			a.stores[p].RedoLagSeconds = 32
+		}
+		if s := a.sumUp(c); !strings.HasPrefix(s.Reason, scene.reason) || !strings.Contains(s.Remedy, scene.remedy) {
 			t.Errorf("%+v:\n%v", scene, s)
 		}
 	}

@@ -136,7 +136,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 	if s.Writable && view.Writable { // only the leader knows the margin
 		s.CanLose, s.CanLoseSites, s.Downfall = view.CanLose(), view.CanLoseSites(), append(s.Downfall, view.Downfall...)
 	} else if !s.Writable {
-		s.Reason = strings.Join(append([]string{a.whyNotWritable(view)}, a.ailmentsAt(c, s.Voters...)...), "; ")
+		s.Reason = strings.Join(append([]string{a.whyNotWritable(c, view)}, a.ailmentsAt(c, s.Voters...)...), "; ")
 		s.Vouchable = a.vouchable(c)
 		s.Remedy = a.remedy(s, view)
 		if split, ok := a.split(s); ok {
@@ -258,10 +258,12 @@ func placesOf(c *cluster.Cluster, hosts quorum.HostSet) []string {
 	return places
 }
 
-func (a answers) whyNotWritable(view *logapi.Status) string {
-	switch {
+func (a answers) whyNotWritable(c *cluster.Cluster, view *logapi.Status) string {
+	switch awaited := a.awaitedRedoLogs(c, view); {
 	case view.Writable && len(a.gateways) == 0:
 		return "no gateway answers"
+	case awaited != nil:
+		return "writes wait for the redo log of " + andProcesses(c, awaited)
 	case view.Writable:
 		return "no gateway is in touch with the leader, " + view.Site
 	case view.Voting.Leading:
