@@ -1,10 +1,13 @@
 package copies
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -34,4 +37,19 @@ func TestEachPartitionIsLoggedAsFarAsTheBestVoterHasIt(t *testing.T) {
 			t.Errorf("%s: got %+v, want %d", test.name, got, test.want)
 		}
 	}
+}
+
+// Any site that counts as whole may become the last voter. So writes must wait for its redo logs, or it must not count.
+func TestNoWholeVoterLacksAMinuteOfWritesInItsRedoLogs(t *testing.T) {
+	const minute = 60_000
+	sound, slow := at(minute), at(minute)
+	sound.Logged, slow.Logged = wire.Logged{Time: sound.Time, Writes: minute}, wire.Logged{Time: at(1).Time, Writes: 1}
+	table := newTable()
+	now := hear(table, nil, reports{"chi/store-0": slow, "chi/store-1": slow, "dal/store-0": sound})
+	awaited := table.Logged(now, func(site string) bool { return site != "ash" })
+	var seen error
+	if lacks := time.Duration(awaited.Time - slow.Logged.Time); lacks > wire.CrashLossBound && table.Own(now, 0).Whole {
+		seen = fmt.Errorf("chi counts as whole and writes go on, while its redo logs lack %v of them", lacks)
+	}
+	known.Bug(t, "slow-copy-loses-more", "counts as whole and writes go on", seen)
 }
