@@ -63,7 +63,7 @@ func TestABadBlockInTheStoresOwnStateCostsNoPartition(t *testing.T) {
 		if len(costly) == 0 || costly[0] < 3 {
 			t.Errorf("the store's own state comes first, and yet partitions are lost with a bit flipped at %v eightieths of its table", costly)
 		}
-		if len(fatal) > 3 {
+		if len(fatal) > 2 {
 			t.Fatalf("the copy supplies little or nothing with a bit flipped at %v eightieths of its table", fatal)
 		}
 	})
