@@ -14,7 +14,7 @@ var breaks = map[string]string{
 	"B13 B14 D17": "spliced-history old-log-condemns-its-stores",
 	"B3 B13 D43":  "false-fence fenced-voters-revive founder-copy recovery-without-a-fence",
 	"B14": `old-segment-kills-last-site store-wipes-itself pebble-files last-copy-stranded mirror-left-behind recover-ignores-stores
-		last-log-lost recovery-with-stores-ahead failed-append failed-disk-rebuilds two-damaged-copies no-common-position`,
+		last-log-lost recovery-with-stores-ahead failed-append failed-disk-rebuilds two-damaged-copies no-common-position copy-forgoes-the-checkpoint`,
 	"B2 B14 D18":    "wrong-file-put-back",
 	"B14 D40":       "scrub-outvotes-the-right-copy disputed-partition-is-served",
 	"B1 D5":         "long-lag-bound-loses-a-write",
