@@ -79,6 +79,9 @@ A model ran `958bcef6` once more, on new machines of the same sizes, with `min_l
 
 The machines' cores at the peak were within 0.05 of the table above for computing and the kernel. So nothing that we changed shows in the cost.
 
+## The question before the new executor
+Did the fixes for lost data raise a write's p99 at the peak, as one shared disk suggested? Which stages are full at a million writes offered? What do a lost leader and a restarted store of the last site wait for, and does the burst with REFs and limits survive a lost leader? One machine has too few cores for the second, and no real TCP over a distance for the third.
+
 ## What stands in the way
 - **The rate is a third of its limit.** The executor takes 1.8 µs a write, with [a flat profile](leaders-path.md). Only a new design for it would reach twice the roofline.
 - **A lost leader costs two to three times its limit.** The pause is the new leader's connections, which start slowly just when they have the backlog to carry. That is inferred from its first releases, and no trace of TCP has confirmed it.
