@@ -19,6 +19,18 @@ import (
 	"holdout/internal/wire"
 )
 
+// MostAhead is how many entries may be expanded on other goroutines while one is applied or sent. Expanding takes about as long as applying.
+const MostAhead = 2
+
+// WorthAhead is that number for some entries, or zero if they are so small that a hand-off would cost more than it saves.
+func WorthAhead(entries, bytes int) int {
+	const leastBytes = 32 << 10 // some 300 payments, or 150 µs
+	if bytes < entries*leastBytes {
+		return 0
+	}
+	return MostAhead
+}
+
 // Entry is a log's view of one entry. Goroutines may share it. The zero value has no effects.
 type Entry struct {
 	secret   keyhash.Secret

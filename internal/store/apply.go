@@ -40,8 +40,8 @@ type applier struct {
 
 	dropAt   [cluster.Partitions]time.Duration // at the earliest, of those that the layout has taken away
 	search   successorSearch
-	unfolded expanded.Records // scratch, of take
-	refusing bool             // the last entries were refused, and that has been logged
+	unfolded [expanded.MostAhead + 1]unfoldedEntry // scratch, of takeAll
+	refusing bool                                  // the last entries were refused, and that has been logged
 }
 
 func newApplier(env storeconf.Environment, layout *cluster.Live, self cluster.Process, d *repair.Databases, from *transfer.Peers, mender *repair.Repairer, advanced func()) *applier {
@@ -144,10 +144,10 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	a.noteLogHolds(d, m.Prev.Index+logpos.Index(len(m.Entries)))
 	goOn := a.agrees(d, m.Prev) && d.Partitions().Followed().Without(m.Partitions).Len() == 0
 	if goOn && m.Prev.Index == db.Genesis {
-		goOn = a.take(ctx, d, &wire.Applied{Position: m.Prev}, m.Partitions)
+		goOn = a.takeAll(ctx, d, []wire.Applied{{Position: m.Prev}}, m.Partitions)
 	}
-	for i := 0; goOn && i < len(m.Entries); i++ {
-		goOn = a.agrees(d, m.Entries[i].Position) && a.take(ctx, d, &m.Entries[i], m.Partitions)
+	if goOn {
+		a.takeAll(ctx, d, m.Entries, m.Partitions)
 	}
 	checkpoint.Of(d).SetIndispensable(m.FewVoters)
 	return d.Applied().Index > before
@@ -204,22 +204,54 @@ func (a *applier) agrees(d *db.DB, theirs logpos.Position) bool {
 	return true
 }
 
-// take applies an entry unless it is a repeat, and reports whether to go on.
-func (a *applier) take(ctx context.Context, d *db.DB, e *wire.Applied, cutFor cluster.PartitionSet) bool {
-	next := d.Applied().Index + 1
-	if e.Position.Index != next {
-		return e.Position.Index < next
+// unfoldedEntry is an entry's records, or why it has none.
+type unfoldedEntry struct {
+	expanded.Records
+	err error
+}
+
+// takeAll applies consecutive entries, except for repeats, and reports whether it has got to their end.
+func (a *applier) takeAll(ctx context.Context, d *db.DB, entries []wire.Applied, cutFor cluster.PartitionSet) bool {
+	for ; len(entries) > 0 && entries[0].Position.Index != d.Applied().Index+1; entries = entries[1:] {
+		if !a.agrees(d, entries[0].Position) || entries[0].Position.Index > d.Applied().Index {
+			return false
+		}
 	}
-	defer a.unfolded.Forget()
-	if err := a.unfolded.Unfold(e, cutFor, a.Secret); err != nil {
-		a.refuse(err)
+	bytes := 0
+	for i := range entries {
+		bytes += len(entries[i].Folded)
+	}
+	depth := expanded.WorthAhead(len(entries), bytes)
+	ring := a.unfolded[:depth+1]
+	defer func() {
+		for i := range ring {
+			ring[i].Forget()
+		}
+	}()
+	unfold := func(i int) {
+		u := &ring[i%len(ring)]
+		u.Forget()
+		u.err = u.Unfold(&entries[i], cutFor, a.Secret)
+	}
+	for i := range sched.Ahead(len(entries), depth, unfold) {
+		if !a.agrees(d, entries[i].Position) || !a.take(ctx, d, &ring[i%len(ring)]) {
+			return false
+		}
+	}
+	return true
+}
+
+// take applies the entry that comes next, and reports whether it has.
+func (a *applier) take(ctx context.Context, d *db.DB, e *unfoldedEntry) bool {
+	if e.err != nil {
+		a.refuse(e.err)
 		return false
 	}
-	if d.ApplyRecords(ctx, &a.unfolded) != nil {
+	if d.ApplyRecords(ctx, &e.Records) != nil {
 		return false
 	}
 	a.refusing = false
-	a.effects.Add(uint64(len(a.unfolded.Effects) + len(a.unfolded.Listings)))
+	a.effects.Add(uint64(len(e.Effects) + len(e.Listings)))
 	return true
 }
 

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"iter"
 	"sync"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -9,6 +10,7 @@ import (
 	"holdout/internal/expanded"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
+	"holdout/internal/sched"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/wire"
 )
@@ -51,8 +53,40 @@ func (d *Decoded) decode(e *pb.Entry) (*expanded.Entry, error) {
 	return shared.entry, shared.err
 }
 
-// Read gives a released entry without its postings.
-func (d *Decoded) Read(e *pb.Entry, records *expanded.Records) error {
+// depthFor is how many of some entries to expand ahead.
+func depthFor(entries []*pb.Entry) int {
+	bytes := 0
+	for _, e := range entries {
+		bytes += len(e.Data)
+	}
+	return expanded.WorthAhead(len(entries), bytes)
+}
+
+// Scratch is the memory that ReadAll uses again. The zero value is ready.
+type Scratch [expanded.MostAhead + 1]expanded.Records
+
+// ReadAll yields released entries in order, without their postings. Each is valid until the next.
+func (d *Decoded) ReadAll(entries []*pb.Entry, scratch *Scratch) iter.Seq2[*expanded.Records, error] {
+	return func(yield func(*expanded.Records, error) bool) {
+		ring, failures := scratch[:depthFor(entries)+1], make([]error, len(entries))
+		defer func() {
+			for i := range ring {
+				ring[i].Forget()
+			}
+		}()
+		read := func(i int) {
+			ring[i%len(ring)].Forget()
+			failures[i] = d.read(entries[i], &ring[i%len(ring)])
+		}
+		for i := range sched.Ahead(len(entries), len(ring)-1, read) {
+			if !yield(&ring[i%len(ring)], failures[i]) {
+				return
+			}
+		}
+	}
+}
+
+func (d *Decoded) read(e *pb.Entry, records *expanded.Records) error {
 	entry, err := d.decode(e)
 	if err == nil {
 		err = entry.ReadRecords(records)
@@ -61,7 +95,18 @@ func (d *Decoded) Read(e *pb.Entry, records *expanded.Records) error {
 	return undecodable(e, err)
 }
 
-// cut gives a released entry with only what some partitions need.
+// cutAll gives released entries with only what some partitions need.
+func (d *Decoded) cutAll(entries []*pb.Entry, wanted cluster.PartitionSet, active format.Version) ([]wire.Applied, error) {
+	parts, failures := make([]wire.Applied, len(entries)), make([]error, len(entries))
+	cut := func(i int) { parts[i], failures[i] = d.cut(entries[i], wanted, active) }
+	for i := range sched.Ahead(len(entries), depthFor(entries), cut) {
+		if failures[i] != nil {
+			return nil, failures[i]
+		}
+	}
+	return parts, nil
+}
+
 func (d *Decoded) cut(e *pb.Entry, wanted cluster.PartitionSet, active format.Version) (part wire.Applied, err error) {
 	entry, err := d.decode(e)
 	if err == nil {

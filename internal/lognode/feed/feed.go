@@ -152,13 +152,12 @@ func (f *feed) fill(now voting.Time, apply *wire.Apply, released logpos.Index) e
 	} else if err != nil {
 		return wal.StopError("read", err)
 	}
-	for _, e := range entries {
-		applied, err := f.decoded.cut(e, apply.Partitions, f.format)
-		if err != nil {
-			return err
-		}
+	if apply.Entries, err = f.decoded.cutAll(entries, apply.Partitions, f.format); err != nil {
+		return err
+	}
+	for i := range apply.Entries {
+		applied := &apply.Entries[i]
 		applied.Position = f.log.Marked(applied.Position)
-		apply.Entries = append(apply.Entries, applied)
 		f.sent = applied.Position
 	}
 	if len(f.unanswered) == 0 {

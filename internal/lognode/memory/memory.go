@@ -11,7 +11,6 @@ import (
 	"holdout/internal/api/logapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/expanded"
 	"holdout/internal/lognode/feed"
 	"holdout/internal/lognode/resident"
 	"holdout/internal/logpos"
@@ -56,8 +55,8 @@ type Config struct {
 type Memory struct {
 	*resident.Cache
 	cfg      Config
-	hurry    chan struct{}    // signalled when something waits for Run
-	applying expanded.Records // scratch, of Run
+	hurry    chan struct{} // signalled when something waits for Run
+	applying feed.Scratch  // scratch, of Run
 
 	loadingUntil atomic.Int64 // see IsLoading
 	checked      atomic.Uint64
@@ -153,9 +152,8 @@ func (m *Memory) advance(released logpos.Index) (more bool, err error) {
 	} else if err != nil {
 		return false, wal.StopError("read", err)
 	}
-	for _, e := range entries {
-		applied := &m.applying
-		if err := m.cfg.Decoded.Read(e, applied); err != nil {
+	for applied, err := range m.cfg.Decoded.ReadAll(entries, &m.applying) {
+		if err != nil {
 			return false, err
 		}
 		if applied.Position = m.cfg.Log.Marked(applied.Position); applied.Position.Term.Era() != at.Term.Era() {
@@ -163,7 +161,6 @@ func (m *Memory) advance(released logpos.Index) (more bool, err error) {
 			return true, nil
 		}
 		m.Apply(&applied.Applied, applied.Hashes)
-		applied.Forget()
 	}
 	return m.Applied() < released, nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
@@ -167,7 +168,7 @@ func (d *DB) fillAndCommitLocked(b *batch, seal bool, fill func() error) (err er
 	}
 	if seal {
 		d.unsealed.Store(false)
-		own, err := d.sealFiles()
+		own, err := d.sealFiles(func() error { return nil })
 		if err != nil {
 			return err
 		}
@@ -236,15 +237,27 @@ func (d *DB) appendTo(a *archive, add func(now engine.Times) error) error {
 
 // sealFiles syncs the archives and the files of accounts. It returns the records that have their manifests, their sums and the partition state.
 // The partition state is always among them, so that a corrupt database can do without its oldest table.
-func (d *DB) sealFiles() (own []keyValue, err error) {
+// writeAccounts is called before the files of accounts are synced, and while the archives are.
+func (d *DB) sealFiles(writeAccounts func() error) (own []keyValue, err error) {
 	d.seals.Add(1)
-	own, sealed, err := d.sealArchives()
-	if err != nil {
+	var accounts keyValue
+	var sealed sealedSet
+	var sealing errgroup.Group
+	sealing.Go(func() (err error) {
+		own, sealed, err = d.sealArchives()
+		return err
+	})
+	sealing.Go(func() (err error) {
+		if err = writeAccounts(); err == nil {
+			accounts, err = d.accounts.seal()
+		}
+		return err
+	})
+	if err := sealing.Wait(); err != nil {
 		return nil, err
 	}
-	accounts, err := d.accounts.seal()
 	sealed.accounts, sealed.holdsIndexed = true, d.holdsIndexed.Load()
-	return append(d.unsavedSums.moveTo(own), accounts, keyValue{keyspace.PartitionsKey, d.saved.Load().asSavedAt(d.CommittedIndex()).append(codec.AppendFields(nil, sealed.fields))}), err
+	return append(d.unsavedSums.moveTo(own), accounts, keyValue{keyspace.PartitionsKey, d.saved.Load().asSavedAt(d.CommittedIndex()).append(codec.AppendFields(nil, sealed.fields))}), nil
 }
 
 func (d *DB) sealArchives() (own []keyValue, sealed sealedSet, err error) {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/engine/schema"
@@ -96,11 +98,11 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 	a, next := &d.absorber, d.unwritten
 	bytesBefore := next.records.Bytes()
 	waitingBefore, inBatchBefore := d.writeBackBytes()
-	d.divide(seg)
-	if err := d.appendToArchives(&a.archived); err != nil {
-		return err
-	}
-	if err := d.appendListings(seg.Listings()); err != nil {
+	var archiving errgroup.Group // the archives and the lists share nothing, and each takes about half of the time
+	archiving.Go(func() error { return d.archiveRecords(seg) })
+	archiving.Go(func() error { return d.appendListings(seg.Listings()) })
+	d.listRecords(seg)
+	if err := archiving.Wait(); err != nil {
 		return err
 	}
 	d.expiry.publishUnwritten(next.records, a.indexChanges)
@@ -141,15 +143,25 @@ func (d *DB) writeBackBytes() (waiting, inBatch int64) {
 	return lists.Bytes() + lists.IndexBytes() + entries, int64(recordsInBatch + entriesInBatch)
 }
 
-// divide appends a segment's records to the lists, except those of datasets, which it gathers in the order of the log.
-// The record of a hold that has ended goes to its archive, and also deletes the open hold.
-func (d *DB) divide(seg *mvcc.Segment) {
+// archiveRecords appends a segment's records of datasets to their archives, in the order of the log.
+func (d *DB) archiveRecords(seg *mvcc.Segment) error {
+	records := d.absorber.archived.emptied()
+	for i := range seg.Len() {
+		path, record := seg.Version(i)
+		records.take(keyspace.KeyOfPath(path), record.Value)
+	}
+	d.absorber.archived = records
+	return d.appendToArchives(&records)
+}
+
+// listRecords appends its other records to the lists. The record of a hold that has ended goes to its archive, and here deletes the open hold.
+func (d *DB) listRecords(seg *mvcc.Segment) {
 	a, lists := &d.absorber, d.unwritten.records
-	a.archived, a.indexChanges = a.archived.emptied(), a.indexChanges[:0]
+	a.indexChanges = a.indexChanges[:0]
 	for i := range seg.Len() {
 		path, record := seg.Version(i)
 		key := keyspace.KeyOfPath(path)
-		if a.archived.take(key, record.Value) {
+		if _, archived := datasetOf(key, record.Value); archived {
 			if keyspace.IsID(key) && schema.IsEndedHold(record.Value) {
 				d.indexHold(lists.Append(shardOf(path), path, nil), path, record.Value)
 			}
@@ -233,16 +245,12 @@ func (d *DB) writeBackLocked() (err error) {
 	d.writeBacks++
 	arrived := d.savePartitionState()
 	d.unsealed.Store(false)
-	var expiries []expiryEntry
-	var sorting sync.WaitGroup // it takes about as long as the files' syncs
-	defer sorting.Wait()
-	sorting.Go(func() { expiries = d.expiry.unwrittenEntries(u.records) })
-	if err := d.writeBackAccounts(u); err != nil {
-		return err
-	}
-	own, err := d.sealFiles()
-	if err != nil {
-		return err
+	var b *batch
+	var beginning sync.WaitGroup // it takes about as long as the files and their syncs
+	beginning.Go(func() { b = d.beginWriteBack(u.records) })
+	own, err := d.sealFiles(func() error { return d.writeBackAccounts(u) })
+	if beginning.Wait(); err != nil {
+		return errors.Join(err, b.pebble.Close())
 	}
 	own = append(own, keyValue{keyspace.AppliedKey, u.through.Append(nil)})
 	own = d.lastChanges.appendRecord(own, u.through.Position, d.Partitions().Followed())
@@ -250,18 +258,6 @@ func (d *DB) writeBackLocked() (err error) {
 		own = append(own, termEndRecord(end))
 	}
 	slices.SortFunc(own, func(a, b keyValue) int { return bytes.Compare(a.key, b.key) })
-
-	const ownBytes = 256 << 10
-	_, batchBytes := d.writeBackBytes()
-	if d.saved.Load().MarksWrites().Len() > 0 {
-		const usualTombstoneBytes = 32
-		batchBytes += usualTombstoneBytes * int64(u.records.Count())
-	}
-	b := d.newBatch(int(batchBytes) + ownBytes)
-	sorting.Wait()
-	b.expiries = expiries
-	b.addExpiries()
-	d.addHoldEntries(b, u.records)
 	for _, r := range own {
 		b.setOwn(r)
 	}
@@ -282,6 +278,21 @@ func (d *DB) writeBackLocked() (err error) {
 	d.pendingBytes.Add(-u.records.Bytes())
 	d.buffer.BetweenSnapshots(func() { d.unwritten = unwritten{records: u.records.Successor()} })
 	return nil
+}
+
+// beginWriteBack makes the batch, with the entries of the indexes. Their keys sort before all others.
+func (d *DB) beginWriteBack(records *writeback.Lists) *batch {
+	const ownBytes = 256 << 10
+	_, batchBytes := d.writeBackBytes()
+	if d.saved.Load().MarksWrites().Len() > 0 {
+		const usualTombstoneBytes = 32
+		batchBytes += usualTombstoneBytes * int64(records.Count())
+	}
+	b := d.newBatch(int(batchBytes) + ownBytes)
+	b.expiries = d.expiry.unwrittenEntries(records)
+	b.addExpiries()
+	d.addHoldEntries(b, records)
+	return b
 }
 
 func (d *DB) writeBackAccounts(u unwritten) error {

@@ -13,6 +13,8 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+
+	"holdout/internal/sched"
 )
 
 // Lists has the writes of each shard in their order. The caller chooses the shards so that all keys of a shard sort before those of the next.
@@ -157,16 +159,28 @@ func (l *Lists) RecordBytes(wanted func(shard uint32) bool) (sum int) {
 	return sum
 }
 
+// A list of leastBytesAhead takes 100 µs to sort. From that size on, sortedAhead lists are sorted while the caller goes through another.
+const leastBytesAhead, sortedAhead = 32 << 10, 2
+
 // Sorted yields every key of some shards in order, with its newest value, or nil if it was deleted.
 func (l *Lists) Sorted(wanted func(shard uint32) bool) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		var s sorter
+		var lists []list
+		bytes := 0
 		for i, records := range l.lists {
-			if !wanted(uint32(i)) {
-				continue
+			if len(records) > 0 && wanted(uint32(i)) {
+				lists, bytes = append(lists, records), bytes+len(records)
 			}
-			for _, item := range s.newest(records, nil, nil) {
-				if key, value, _ := records.at(item.offset); !yield(key, value) {
+		}
+		depth := 0
+		if bytes >= len(lists)*leastBytesAhead {
+			depth = sortedAhead
+		}
+		sorters, sorted := make([]sorter, depth+1), make([][]item, depth+1)
+		sort := func(i int) { sorted[i%len(sorted)] = sorters[i%len(sorted)].newest(lists[i], nil, nil) }
+		for i := range sched.Ahead(len(lists), depth, sort) {
+			for _, item := range sorted[i%len(sorted)] {
+				if key, value, _ := lists[i].at(item.offset); !yield(key, value) {
 					return
 				}
 			}
