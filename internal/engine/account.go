@@ -11,20 +11,19 @@ import (
 	"holdout/internal/engine/writeset"
 )
 
-// load reads the account under at.key into a, and reports whether it exists. It fills in the rest of at.
-func (m *machine) load(at *hashedKey, a *money.Account) bool {
-	hashes, latest, record, fetched := m.find(at.key)
-	mustBeFetched(at.key, fetched)
-	at.hashes = hashes
-	return m.loadFound(at.key, latest, record, a)
+// load reads the account under a key into a, and reports whether it exists. It also sets the key's hashes.
+func (m *machine) load(key []byte, hashes *overlay.Key, a *money.Account) bool {
+	found, latest, record, fetched := m.find(key)
+	mustBeFetched(key, fetched)
+	*hashes = found
+	return m.loadFound(key, latest, record, a)
 }
 
 // loadFound is load for an account's latest version in the overlay, or else for its record in the base.
 func (m *machine) loadFound(key []byte, latest overlay.Position, record []byte, a *money.Account) bool {
 	if latest != 0 {
-		if v := m.changes.Overlay.At(latest); v.Kind == overlay.KindAccount {
+		if m.changes.TypedAccountAt(latest, a) {
 			a.Name = key[1:]
-			m.changes.AccountAt(latest, v.Account(), a)
 			return true
 		}
 		record = m.changes.RecordAt(latest)
@@ -36,10 +35,10 @@ func (m *machine) loadFound(key []byte, latest overlay.Position, record []byte, 
 }
 
 // putAccount writes an account that the posting with a number has changed.
-func (m *machine) putAccount(at *hashedKey, a *money.Account, number uint64) {
-	size := schema.ChargedAccountBytes(&a.Balances)
-	m.meter.copied += len(at.key) + size + writeset.TypedFreeBytes
-	v := m.changes.PutTyped(at.hashes, overlay.KindAccount, len(at.key), size).Account()
+func (m *machine) putAccount(hashes *overlay.Key, a *money.Account, number uint64) {
+	keyBytes, size := 1+len(a.Name), schema.ChargedAccountBytes(&a.Balances)
+	m.meter.copied += keyBytes + size + writeset.TypedFreeBytes
+	v := m.changes.PutTyped(m.changes.Overlay.LinkOf(*hashes), overlay.KindAccount, keyBytes, size).Account()
 	v.Available, v.Held, v.Posting = a.Available, a.Held, number
 	v.Terms = a.Terms
 	if v.HasLimits = a.Limits.Any(); v.HasLimits {

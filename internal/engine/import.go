@@ -160,7 +160,7 @@ func (m *machine) importHold(keys command.List, row *ledgerrow.Hold, payerHeld i
 		return Error(fmt.Sprintf("EXISTS account %q exists with other holds", shownName(from)))
 	}
 	d = schema.Decision{State: schema.StateHeld, Arguments: arguments, Amount: row.Held, From: from, To: to, Details: schema.Details{
-		Verb: schema.VerbHold, Number: m.begin(id, row.Memo, row.Ref), First: row.Amount, Legs: 1, Drawn: row.Captured, Ref: row.Ref,
+		Verb: schema.VerbHold, Number: m.begin(id[1:], row.Memo, row.Ref), First: row.Amount, Legs: 1, Drawn: row.Captured, Ref: row.Ref,
 		CountsPaid: true, CountedOn: row.Day, WhileOpen: schema.PaidSums{Paid: row.Paid, Refunded: row.Paid}, // no posting tells how much of it is refundable
 	}}
 	d.Deadline = logclock.Deadline(logclock.Shifted(row.Deadline, -m.holdClockBehind()))

@@ -3,9 +3,9 @@ package engine
 import (
 	"time"
 
-	"holdout/internal/codec"
 	"holdout/internal/engine/logentry"
 	"holdout/internal/engine/money"
+	"holdout/internal/engine/overlay"
 	"holdout/internal/engine/schema"
 	"holdout/internal/engine/writeset"
 	"holdout/internal/format"
@@ -18,7 +18,7 @@ import (
 // ledger is the executor's state for making postings.
 type ledger struct {
 	posting    posting.Posting // the next one; its sides are the accounts that the running command has loaded
-	from, to   hashedKey       // the keys of those accounts
+	from, to   overlay.Key     // the keys of those accounts
 	block      posting.Encoder // finished blocks are among the changes, like any record
 	ids        []byte          // an item for each command in the entry's blocks: see IDForm
 	entryStart posting.Cursor  // of the last posting before the unfinished entry
@@ -50,10 +50,10 @@ func (m *machine) nextCursor() posting.Cursor {
 	return next
 }
 
-// begin announces a command that may make postings under the key of an id, and gives the number of its first. If it makes any, it must be concluded.
+// begin announces a command that may make postings under an id, and gives the number of its first. If it makes any, it must be concluded.
 func (m *machine) begin(id, memo, ref []byte) uint64 {
 	p := &m.ledger.posting
-	p.ID, p.User, p.Memo, p.Link = id[min(1, len(id)):], m.login.User(), memo, posting.NoLink
+	p.ID, p.User, p.Memo, p.Link = id, m.login.User(), memo, posting.NoLink
 	p.Ref, p.Parts, p.Origin = ref, 0, 0
 	p.StartsCommand, p.Cursor = true, m.nextCursor()
 	return p.Cursor.Number
@@ -73,14 +73,12 @@ func (m *machine) link(link posting.Link, other []byte) {
 
 // loadFrom reads the payer of the next posting, and reports whether it exists.
 func (m *machine) loadFrom(key []byte) bool {
-	m.ledger.from.key = key
-	return m.load(&m.ledger.from, &m.ledger.posting.From)
+	return m.load(key, &m.ledger.from, &m.ledger.posting.From)
 }
 
 // loadTo does the same for its payee, or the account that it opens or alters.
 func (m *machine) loadTo(key []byte) bool {
-	m.ledger.to.key = key
-	return m.load(&m.ledger.to, &m.ledger.posting.To)
+	return m.load(key, &m.ledger.to, &m.ledger.posting.To)
 }
 
 // post moves an amount between the accounts that are loaded into the next posting. On an overflow it reports false and writes nothing.
@@ -110,21 +108,26 @@ func (m *machine) conclude(id []byte, d *schema.Decision, form logentry.IDForm) 
 	if l.largeCommand && form == logentry.IDWhole {
 		form = logentry.IDNone // an ordinary effect repeats the id, but spares a copy of a record that may be long
 	}
-	switch l.ids = append(l.ids, byte(form)); form {
+	switch form {
 	case logentry.IDNone:
+		m.concludeWithoutID()
 		m.decide(id, d)
 	case logentry.IDWhole:
-		l.ids = codec.AppendBytes(l.ids, m.putDecision(id, d, true))
-	case logentry.IDHold, logentry.IDPaidHold:
-		m.putDecision(id, d, true)
-		l.ids = codec.AppendInt(append(l.ids, d.Arguments[:]...), d.Deadline)
-		if form == logentry.IDPaidHold {
-			l.ids = codec.AppendBool(l.ids, d.UpTo)
-		}
+		l.ids = logentry.AppendWholeItem(l.ids, m.putDecision(id, d, true))
 	default:
-		m.putPayment(id, d)
-		l.ids = codec.AppendInt(append(l.ids, d.Arguments[:]...), d.ForgetAt)
+		m.putDecision(id, d, true)
+		l.ids = logentry.AppendHoldItem(l.ids, form, d.Arguments, d.Deadline, d.UpTo)
 	}
+}
+
+// concludeUsualPayment is conclude for a TRANSFER or a POST whose postings tell all the rest of its record. It fills in when that is forgotten, and where its block is.
+func (m *machine) concludeUsualPayment(id overlay.Link, p *overlay.Payment) {
+	l := m.ledger
+	p.ForgetAt, p.PlaceInBlock = m.forgetAt(), uint32(p.Number-l.block.First())
+	keyBytes, size := 1+len(l.posting.ID), schema.ChargedPaymentBytes(p.Result, p.ForgetAt)
+	m.meter.copied += keyBytes + size + writeset.TypedFreeBytes
+	*m.changes.PutTyped(id, overlay.KindPayment, keyBytes, size).Payment() = *p
+	l.ids = logentry.AppendPaymentItem(l.ids, schema.Verb(p.Verb), p.Arguments, p.ForgetAt)
 }
 
 // concludeWithoutID ends an OPEN.

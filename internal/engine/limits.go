@@ -2,7 +2,7 @@ package engine
 
 import (
 	"holdout/internal/engine/money"
-	"holdout/internal/engine/schema"
+	"holdout/internal/engine/plan"
 	"holdout/internal/posting"
 )
 
@@ -18,10 +18,10 @@ func (m *machine) millisOfDay() int64 { return m.now.OfDay(m.skew).Millis() }
 
 // judgeLimits checks a debit of the next posting's payer and a credit of its payee. Every LIMIT and CEILING must be decided here.
 func (m *machine) judgeLimits(place, debit, credit int64) money.Verdict {
-	if m.resending.declared {
+	p := &m.ledger.posting
+	if m.resending.declared || !p.From.Limits.KeepsSums() && p.To.Limits.Ceiling == 0 {
 		return money.Verdict{}
 	}
-	p := &m.ledger.posting
 	if allowance := money.Allowance(&p.From.Limits, m.millisOfDay()); debit > allowance {
 		if debit-p.From.Held <= allowance {
 			m.dependOnHolds()
@@ -40,11 +40,13 @@ func (m *machine) spend(amount int64) {
 	if payer.Held == 0 { // no hold from before the sums is left, so the account's postings need not carry the number any longer
 		payer.Limits.Since = 0
 	}
-	money.Spend(&payer.Limits, m.millisOfDay(), amount)
+	if payer.Limits.KeepsSums() {
+		money.Spend(&payer.Limits, m.millisOfDay(), amount)
+	}
 }
 
 // postBack makes a posting that gives money of a hold back to its payer, who is loaded.
-func (m *machine) postBack(hold *schema.Decision, kind posting.Kind, amount int64) {
+func (m *machine) postBack(hold *plan.OpenHold, kind posting.Kind, amount int64) {
 	l := &m.ledger.posting.From.Limits
 	money.GiveBack(l, m.millisOfDay(), money.CountedOn(l, hold.Number, hold.CountedOn), amount)
 	m.post(kind, amount)

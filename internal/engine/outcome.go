@@ -7,9 +7,7 @@ import (
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/logentry"
 	"holdout/internal/engine/money"
-	"holdout/internal/engine/overlay"
 	"holdout/internal/engine/schema"
-	"holdout/internal/engine/writeset"
 	"holdout/internal/posting"
 )
 
@@ -179,15 +177,4 @@ func (m *machine) putDecision(key []byte, d *schema.Decision, implied bool) []by
 	m.noteHoldDue(d.Due())
 	m.store(key, m.record, d.Due(), logentry.Note{Implied: implied, Free: int32(detailBytes)})
 	return m.record
-}
-
-// putPayment is putDecision for a posted TRANSFER or POST that points at its block.
-func (m *machine) putPayment(key []byte, d *schema.Decision) {
-	d.ForgetAt = m.forgetAt()
-	size := schema.ChargedPaymentBytes(d.Result, d.ForgetAt)
-	m.meter.copied += len(key) + size + writeset.TypedFreeBytes
-	p := m.changes.PutTyped(m.hashesOf(key), overlay.KindPayment, len(key), size).Payment()
-	p.Arguments = d.Arguments
-	p.Legs, p.Verb, p.Result, p.ForgetAt, p.First = uint32(d.Legs), uint8(d.Verb), d.Result, d.ForgetAt, d.First
-	p.Number, p.Time, p.PlaceInBlock = d.Number, d.Time, uint32(d.Number-d.Block)
 }

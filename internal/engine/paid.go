@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 
+	"holdout/internal/engine/plan"
 	"holdout/internal/engine/schema"
 )
 
@@ -70,7 +71,7 @@ func (b *holdBook) refundable() int64 {
 }
 
 // linkToGrant lets the postings of the command that has begun tell by which hold it pays, even once the hold's id is used again.
-func (m *machine) linkToGrant(hold *schema.Decision) {
+func (m *machine) linkToGrant(hold *plan.OpenHold) {
 	if p := &m.ledger.posting; hold.CountsPaid && hold.Number < p.Cursor.Number { // or else a record is wrong, and the block must still decode
 		p.Origin = hold.Number
 	}

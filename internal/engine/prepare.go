@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/overlay"
+	"holdout/internal/engine/plan"
 	"holdout/internal/engine/reach"
 	"holdout/internal/engine/schema"
 	"holdout/internal/keyhash"
@@ -27,14 +28,15 @@ type preparedCommand struct {
 	follows          bool               // the records of its ids may name further keys
 	followed         bool               // its part has those too, by the records that the table has
 	written          uint16             // 1 + its place in Table.written, or 0
-	plainPayment
+	step             uint16             // 1 + its place in Table.plans, or 0
 }
 
 // Prepare gives a table that wants what MissingForBatch lists when nothing has been fetched.
 // It is for an Executor with the same secret: see Executor.Show.
 func (b Batch) Prepare(secret keyhash.Secret) *Table {
 	t := tableFor(b.Commands)
-	t.secret, t.prepared, t.keyed = secret, true, make([]uint64, 0, cap(t.wanted.Keys))
+	t.secret, t.prepared, t.hashes = secret, true, make([]overlay.Key, 0, cap(t.wanted.Keys))
+	t.plans.Reserve(b.Commands)
 	t.Want(schema.StreamKey(b.Stream))
 	t.commands = make([]preparedCommand, len(b.Commands))
 	for i := range b.Commands {
@@ -43,11 +45,10 @@ func (b Batch) Prepare(secret keyhash.Secret) *Table {
 		if command.Opcode(c.Body[0]).Ids() > 0 {
 			p.arguments = schema.FingerprintOf(secret, c.Body)
 		}
-		if code := command.Opcode(c.Body[0]); code == command.OpTransfer || code == command.OpPost {
-			p.plainPayment.prepare(c)
-		}
 		if t.listNeeded(c, p); c.Code() == command.OpSet && p.firstKey == p.endKey {
 			t.listWritten(c, p)
+		} else if t.plans.AddNew(c, p.arguments, t.needed[p.firstKey:]) {
+			p.step = uint16(len(t.plans.Steps))
 		}
 	}
 	t.allow(b.Commands)
@@ -74,7 +75,7 @@ func (t *Table) listNeeded(c *Command, p *preparedCommand) {
 func (t *Table) listWritten(c *Command, p *preparedCommand) {
 	if len(t.written) < math.MaxUint16 {
 		key := new(command.ListAt(c.Body[2:])).Bytes()
-		t.written = append(t.written, hashedKey{key, overlayKey(t.secret, key)})
+		t.written, t.writtenHashes = append(t.written, key), append(t.writtenHashes, overlayKey(t.secret, key))
 		p.written = uint16(len(t.written))
 	}
 }
@@ -88,6 +89,29 @@ func (t *Table) Follow(cmds []Command) {
 				p.followed = p.followed && (t.fetched[number] || t.wanted.Keys[number][0] != NamespaceID && t.wanted.Keys[number][0] != stored.CitationNamespace)
 			}
 			t.listNeeded(&cmds[i], p)
+		}
+	}
+}
+
+// Plan lets the steps of the table's batch use the records that the table has, and adds those that end holds. It comes after Follow, and at most once.
+func (t *Table) Plan(cmds []Command) {
+	for i := range cmds {
+		c := &cmds[i]
+		p := t.preparedFor(c)
+		if p == nil {
+			continue
+		}
+		if code := c.Code(); p.followed && (code == command.OpCapture || code == command.OpRelease) {
+			if keys := t.needed[p.firstKey:p.endKey]; t.plans.AddEnd(c, t.values[keys[0]], keys, usualNameBytes) {
+				p.step = uint16(len(t.plans.Steps))
+			}
+		}
+		if p.step != 0 {
+			step := &t.plans.Steps[p.step-1]
+			step.IsNew = t.isAbsent(step.Key)
+			if t.plans.Know(&step.From, t.wanted.Keys[step.From.Key], t.values[step.From.Key]); step.Kind != plan.Release {
+				t.plans.Know(&step.To, t.wanted.Keys[step.To.Key], t.values[step.To.Key])
+			}
 		}
 	}
 }
@@ -119,6 +143,11 @@ func (x *Executor) isReady(c *Command) bool {
 	if p == nil || !p.follows {
 		return p != nil
 	}
+	if p.step != 0 {
+		if step := &t.plans.Steps[p.step-1]; step.Kind.EndsHold() && x.isStillOpen(step.Key, step.Open.Number) {
+			return true
+		}
+	}
 	return !slices.ContainsFunc(t.needed[p.firstKey:p.endKey], x.hasOtherRecordOfID) // which may name other keys
 }
 
@@ -129,8 +158,8 @@ func (x *Executor) hasOtherRecordOfID(number uint32) bool {
 	if t.wanted.Keys[number][0] != NamespaceID {
 		return false
 	}
-	at := o.Find(t.hashesOf(number))
-	return at != 0 && (o.At(at).Kind != overlay.KindRecord || string(o.RecordAt(at).Value) != string(t.values[number]))
+	at := o.Find(t.hashes[number])
+	return at != 0 && string(x.changes.RecordAt(at)) != string(t.values[number])
 }
 
 // usePreparation lets the machine use what the table knows of the command that is about to run.
@@ -158,29 +187,34 @@ func (x *Executor) prefetch(cmds []Command) {
 		body := cmds[i].Body
 		sum += body[0] + body[len(body)/2] + body[len(body)-1]
 	}
-	numbers, hashes := make([]uint32, 0, 4*prefetchedCommands), make([]uint32, 0, 4*prefetchedCommands)
+	links := make([]overlay.Link, 0, 4*prefetchedCommands)
 	for i := range cmds {
-		if p := t.preparedFor(&cmds[i]); p != nil {
-			numbers = append(numbers, t.needed[p.firstKey:p.endKey]...)
-			if p.written != 0 {
-				hashes = append(hashes, t.written[p.written-1].hashes.Hash)
+		p := t.preparedFor(&cmds[i])
+		if p == nil {
+			continue
+		}
+		if p.written != 0 {
+			links = append(links, t.writtenHashes[p.written-1].Link)
+		}
+		known := false
+		if p.step != 0 {
+			known = t.plans.Steps[p.step-1].From.Known
+		}
+		for _, number := range t.needed[p.firstKey:p.endKey] {
+			if links = append(links, t.hashes[number].Link); !known && len(t.values[number]) > 0 {
+				sum += t.values[number][0]
 			}
 		}
 	}
-	for _, number := range numbers {
-		if hashes = append(hashes, uint32(t.wanted.Hashes[number])); len(t.values[number]) > 0 {
-			sum += t.values[number][0]
-		}
-	}
-	x.changes.Overlay.Prefetch(hashes)
+	x.changes.Overlay.Prefetch(links)
 	runtime.KeepAlive(sum)
 }
 
-// prefetchLists loads the lists of the table, the first time that the executor uses it.
+// prefetchLists loads the lists of the table that every command uses, the first time that the executor does.
 func (t *Table) prefetchLists() {
 	if !t.isPrefetched {
 		t.isPrefetched = true
-		runtime.KeepAlive(touch(t.commands) + touch(t.needed) + touch(t.written) + touch(t.wanted.Keys) + touch(t.wanted.Hashes) + touch(t.keyed) + touch(t.values) + touch(t.fetched))
+		runtime.KeepAlive(touch(t.commands) + touch(t.needed) + touch(t.written) + touch(t.writtenHashes) + touch(t.hashes) + touch(t.plans.Steps) + touch(t.plans.Forms))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/keyset"
 	"holdout/internal/engine/overlay"
+	"holdout/internal/engine/plan"
 	"holdout/internal/keyhash"
 )
 
@@ -19,12 +20,18 @@ type Table struct {
 	lacking int
 
 	// Of a table that Batch.Prepare has made.
-	secret   keyhash.Secret
-	prepared bool
-	keyed    []uint64 // by number: the hash of each key under the secret
-	commands []preparedCommand
-	needed   []uint32    // the numbers of the keys that each of those needs, in its order
-	written  []hashedKey // the keys that some of them write without reading them
+	secret        keyhash.Secret
+	prepared      bool
+	hashes        []overlay.Key // by number
+	commands      []preparedCommand
+	needed        []uint32 // the numbers of the keys that each of those needs, in its order
+	written       [][]byte // the keys that some of them write without reading them
+	writtenHashes []overlay.Key
+	plans         plan.Set
+
+	directory *overlay.Directory // unless it is nil, each key has a link from it
+	lease     overlay.Lease
+	heldLinks int // see Executor.Show
 
 	isPrefetched bool // see prefetchLists
 }
@@ -48,7 +55,11 @@ func (t *Table) Want(key []byte) uint32 {
 	if int(number) == len(t.values) {
 		t.values, t.fetched = append(t.values, nil), append(t.fetched, false)
 		if t.lacking++; t.prepared {
-			t.keyed = append(t.keyed, t.secret.Hash(key))
+			hashes := overlay.Key{Keyed: t.secret.Hash(key), Hash: uint32(t.wanted.Hashes[number])}
+			if t.directory != nil {
+				t.directory.Link(&hashes, t.lease)
+			}
+			t.hashes = append(t.hashes, hashes)
 		}
 	}
 	return number
@@ -107,6 +118,9 @@ func (t *Table) Set(number uint32, value []byte) {
 	}
 }
 
+// isAbsent reports whether the key with this number has been fetched, and has no record.
+func (t *Table) isAbsent(number uint32) bool { return t.fetched[number] && t.values[number] == nil }
+
 // Lookup implements View.
 func (t *Table) Lookup(key []byte) ([]byte, bool) {
 	if number, listed := t.numberOf(key); listed {
@@ -127,12 +141,14 @@ func (t *Table) numberOf(key []byte) (number uint32, listed bool) {
 // KeyedHash is the hash of the key with this number under the cluster's secret.
 func (t *Table) KeyedHash(number uint32, secret keyhash.Secret) uint64 {
 	if t.prepared && t.secret == secret {
-		return t.keyed[number]
+		return t.hashes[number].Keyed
 	}
 	return secret.Hash(t.wanted.Keys[number])
 }
 
-// hashesOf is overlayKey for a key of a prepared table.
-func (t *Table) hashesOf(number uint32) overlay.Key {
-	return overlay.Key{Keyed: t.keyed[number], Hash: uint32(t.wanted.Hashes[number])}
+// Link finds the keys of a prepared table in the directory of an executor's overlay, which would otherwise do that itself. It may run on any goroutine.
+func (t *Table) Link(d *overlay.Directory) {
+	t.directory, t.lease = d, d.Lease()
+	d.LinkAll(t.hashes, t.lease)
+	d.LinkAll(t.writtenHashes, t.lease)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/engine/overlay"
 	"holdout/internal/lognode/hedge"
 	"holdout/internal/lognode/logtime"
 	"holdout/internal/lognode/operator"
@@ -42,7 +43,8 @@ type leadership struct {
 	// requests come from gateways, and answers from stores. They are apart
 	// because a sequencer that is full needs answers to make room.
 	requests, answers chan input
-	listers           sync.Map // from each gateway to its *lister
+	listers           sync.Map                          // from each gateway to its *lister
+	directory         atomic.Pointer[overlay.Directory] // the sequencer's, once there is one
 
 	// gathered is nil unless the next entry is gathering batches, and is then the channel of gap.
 	// That timer is a real one, so a clock that stands still cannot hold an entry back.
@@ -142,6 +144,7 @@ func (s *Server) lead(ctx context.Context, term logpos.Term) error {
 
 	seq, err := r.begin(ctx)
 	if seq != nil {
+		r.directory.Store(seq.Directory())
 		tasks.Go(r.layouts.Run)
 		tasks.Go(func() {
 			_ = every(ctx, hedge.TickEvery, func() error { r.hedger.Tick(s.clock.Monotonic()); return nil })

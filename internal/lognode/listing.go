@@ -28,6 +28,9 @@ func (s *Server) onBatch(from cluster.Process, batch *wire.Batch, frameBytes int
 		listed := sequencer.List(batch, s.layout.Current().HashSecret)
 		size := max(frameBytes, listed.LeastSize())
 		listed.LookUp(s.memory, r.term, s.stores.Routes().Refused)
+		if directory := r.directory.Load(); directory != nil {
+			listed.Link(directory)
+		}
 		return input{from: from, message: listed, size: size}
 	}
 	if !batch.Heavy { // heavy batches have a connection and a stream of their own

@@ -31,6 +31,28 @@ const (
 	IDPaidHold               // likewise since format.Fifth, and then whether it has UPTO
 )
 
+// AppendPaymentItem appends the item of a posted TRANSFER or POST that points at its block.
+func AppendPaymentItem(b []byte, verb schema.Verb, arguments schema.Fingerprint, forgetAt int64) []byte {
+	form := IDPost
+	if verb == schema.VerbTransfer {
+		form = IDTransfer
+	}
+	return codec.AppendInt(append(append(b, byte(form)), arguments[:]...), forgetAt)
+}
+
+// AppendHoldItem appends an item of IDHold or IDPaidHold.
+func AppendHoldItem(b []byte, form IDForm, arguments schema.Fingerprint, deadline logclock.Deadline, upTo bool) []byte {
+	if b = codec.AppendInt(append(append(b, byte(form)), arguments[:]...), deadline); form == IDPaidHold {
+		b = codec.AppendBool(b, upTo)
+	}
+	return b
+}
+
+// AppendWholeItem appends an item of IDWhole.
+func AppendWholeItem(b, record []byte) []byte {
+	return codec.AppendBytes(append(b, byte(IDWhole)), record)
+}
+
 // EffectVisitor is given an effect whose bytes are valid only during the call.
 // For that of an account, it is also given the number of the posting that implies it.
 // So it is for the key of a posting's reference, which comes after its accounts. That is no effect, and only the index of statements has it.

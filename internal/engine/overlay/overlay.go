@@ -1,8 +1,8 @@
 // Package overlay holds the latest writes of a leader, which the stores may not have yet. It does no I/O.
 //
-// An Overlay is a queue of versions with an index by key. Each write appends a version, the latest versions can be
+// An Overlay is a queue of versions, with a Directory of their keys. Each write appends a version, the latest versions can be
 // taken back, and the oldest are dropped in bulk, without a search. All writes of a cluster pass through the one goroutine that uses it.
-// So an account or a payment is a typed value inside its version. To write one takes no encoding, no allocation and no pointer.
+// So an account, a payment or a hold is a typed value inside its version. To write one takes no encoding, no allocation and no pointer.
 //
 // journal/executor-pipeline.md has the reasons and the measurements.
 package overlay
@@ -18,6 +18,7 @@ import (
 type Key struct {
 	Keyed uint64 // by the cluster's secret
 	Hash  uint32 // by the secret of the process
+	Link  Link   // zero until the Directory has been asked
 }
 
 // Position numbers the versions from 1. Zero is none.
@@ -31,6 +32,7 @@ const (
 	KindRecord Kind = iota
 	KindAccount
 	KindPayment
+	KindHold // it has a Record too
 )
 
 // Account is the record of an account that a posting has changed.
@@ -51,6 +53,14 @@ type Payment struct {
 	Verb                    uint8
 }
 
+// Hold is what depends on the order in the record of a hold. The version's Record has the rest. Package schema gives the fields their meaning.
+type Hold struct {
+	Result, Deadline, ForgetAt int64
+	Number, Time, Capture      uint64
+	CountedOn                  posting.Day
+	Bytes                      int32 // the caller's
+}
+
 // Record is any other write. Its bytes must never change.
 type Record struct {
 	Key, Value []byte // a nil value deletes the key
@@ -61,39 +71,41 @@ type Record struct {
 
 // Version is one write. A pointer to it is valid until it is dropped or taken back.
 type Version struct {
-	keyed    uint64
-	hash     uint32
-	back     uint32 // the distance to the version that it has replaced, or zero
-	body     Payment
-	Kind     Kind
-	replaced bool
+	link   Link
+	back   uint32 // the distance to the version that it has replaced, or zero
+	record uint16 // its place in the records of its segment, if it has one
+	Kind   Kind
+	body   [8]uint64
 }
 
-// An Account takes the place of the Payment.
-var _ [unsafe.Sizeof(Payment{}) - unsafe.Sizeof(Account{})]byte
+// Each typed value fits the body.
+var _ [unsafe.Sizeof(Version{}.body) - max(unsafe.Sizeof(Account{}), unsafe.Sizeof(Payment{}), unsafe.Sizeof(Hold{}))]byte
 
 // Account is for a version of KindAccount.
 func (v *Version) Account() *Account { return (*Account)(unsafe.Pointer(&v.body)) }
 
 // Payment is for a version of KindPayment.
-func (v *Version) Payment() *Payment { return &v.body }
+func (v *Version) Payment() *Payment { return (*Payment)(unsafe.Pointer(&v.body)) }
 
-// Replaced reports whether the key has a later version.
-func (v *Version) Replaced() bool { return v.replaced }
+// Hold is for a version of KindHold.
+func (v *Version) Hold() *Hold { return (*Hold)(unsafe.Pointer(&v.body)) }
+
+func (v *Version) hasRecord() bool { return v.Kind == KindRecord || v.Kind == KindHold }
 
 const (
 	segmentVersions = 256
 	// spareSegments are kept for later versions. Under a steady load they come free as fast as they are needed, but in bursts.
 	spareSegments = 1024
 
-	// What a version takes with its part of the index, and what a Record takes on top of that beside its bytes.
-	versionBytes = int(unsafe.Sizeof(Version{})) + 32
+	// What a link takes in the Directory, what a version takes, and what a Record takes on top of that beside its bytes.
+	linkBytes    = 48
+	versionBytes = int(unsafe.Sizeof(Version{}))
 	recordBytes  = int(unsafe.Sizeof(Record{}))
 )
 
 type segment struct {
 	versions *[segmentVersions]Version
-	records  []Record // a version of KindRecord has an index into these as its body's Number
+	records  []Record
 	// limits lies beside versions, and is nil until an account needs it. Within them it would make every version half as large again.
 	limits *[segmentVersions]posting.Limits
 }
@@ -106,7 +118,12 @@ type Overlay struct {
 	dropped      Position // the versions up to this one are gone
 	last         Position
 	written      int
-	index
+	tail         *[segmentVersions]Version // those of the segment that has the last position, or nil if that is not known
+
+	heads     [shards][]Position // of the latest version, by link. Those that are dropped count as zero
+	directory *Directory
+	held      []heldLease // in rising order
+	expired   Lease       // all lower leases have
 }
 
 // Last is the position of the latest version, which may have been dropped.
@@ -125,9 +142,9 @@ func (o *Overlay) segmentOf(at Position) *segment {
 // At gives a version that has not been dropped.
 func (o *Overlay) At(at Position) *Version { return &o.segmentOf(at).versions[at%segmentVersions] }
 
-// RecordAt is for a version of KindRecord. The pointer is valid until the next append.
+// RecordAt is for a version of KindRecord or KindHold. The pointer is valid until the next append.
 func (o *Overlay) RecordAt(at Position) *Record {
-	return &o.segmentOf(at).records[o.At(at).body.Number]
+	return &o.segmentOf(at).records[o.At(at).record]
 }
 
 // LimitsAt is for a version of KindAccount that HasLimits.
@@ -152,31 +169,38 @@ func (o *Overlay) Before(at Position) Position {
 	return 0
 }
 
-// Append adds a version, all of whose Account or Payment the caller must then fill in. latest must be what Find gives for the key.
-func (o *Overlay) Append(key Key, latest Position, kind Kind) *Version {
-	if o.Len() >= len(o.lines)*mostPerLine {
-		o.rebuild(max(leastLines, 2*len(o.lines)), o.dropped+1)
+// Replaced reports whether a version's key has a later one.
+func (o *Overlay) Replaced(at Position) bool { return o.Latest(o.At(at).link) != at }
+
+// Append adds a version, all of whose typed value the caller must then fill in. It also gives the version that it replaces, which may have been dropped.
+// The link must be from LinkOf, or of the lease that is held.
+func (o *Overlay) Append(link Link, kind Kind) (v *Version, replaced Position) {
+	if o.last++; o.last%segmentVersions == 0 || o.tail == nil {
+		o.enterSegment()
 	}
-	if o.last++; int(o.last/segmentVersions-o.firstSegment) == len(o.segments) {
-		o.addSegment()
+	v = &o.tail[o.last%segmentVersions]
+	head := o.head(link)
+	replaced, *head = *head, o.last
+	if v.link, v.back, v.Kind = link, 0, kind; replaced > o.dropped {
+		v.back = uint32(o.last - replaced)
 	}
-	v := o.At(o.last)
-	v.keyed, v.hash, v.back, v.Kind, v.replaced = key.Keyed, key.Hash, 0, kind, false
-	if latest != 0 {
-		v.back, o.At(latest).replaced = uint32(o.last-latest), true
-	}
-	o.replace(key.Hash, latest, o.last)
-	return v
+	return v, replaced
 }
 
-// AppendRecord adds a version of KindRecord. The result is as that of RecordAt.
-func (o *Overlay) AppendRecord(key Key, latest Position, name, value []byte) *Record {
-	v := o.Append(key, latest, KindRecord)
+// SetRecord is for the latest version, which must be of KindRecord or KindHold. The result is as that of RecordAt.
+func (o *Overlay) SetRecord(name, value []byte) *Record {
 	s := o.segmentOf(o.last)
-	v.body.Number, s.records = uint64(len(s.records)), append(s.records, Record{})
+	s.versions[o.last%segmentVersions].record, s.records = uint16(len(s.records)), append(s.records, Record{})
 	r := &s.records[len(s.records)-1]
 	r.Key, r.Value, o.written = name, value, o.written+recordBytes+len(name)+len(value)
 	return r
+}
+
+func (o *Overlay) enterSegment() {
+	if int(o.last/segmentVersions-o.firstSegment) == len(o.segments) {
+		o.addSegment()
+	}
+	o.tail = o.segmentOf(o.last).versions
 }
 
 func (o *Overlay) addSegment() {
@@ -197,12 +221,10 @@ func (o *Overlay) Release(at Position) {
 // TakeBack removes the versions after a position, so that Find gives the earlier ones again.
 func (o *Overlay) TakeBack(after Position) {
 	for ; o.last > after; o.last-- {
-		v, before := o.At(o.last), o.Before(o.last)
-		if o.replace(v.hash, o.last, before); before != 0 {
-			o.At(before).replaced = false
-		}
-		if s := o.segmentOf(o.last); v.Kind == KindRecord {
-			s.records[v.body.Number], s.records = Record{}, s.records[:v.body.Number] // it stays in Written, since it may share its memory with others
+		v := o.At(o.last)
+		*o.head(v.link), o.tail = o.Before(o.last), nil
+		if s := o.segmentOf(o.last); v.hasRecord() {
+			s.records[v.record], s.records = Record{}, s.records[:v.record] // it stays in Written, since it may share its memory with others
 		}
 	}
 }
@@ -220,10 +242,10 @@ func (o *Overlay) Drop(upTo Position) {
 		o.segments[0], o.segments = segment{}, o.segments[1:]
 	}
 	for at := max(o.dropped+1, o.firstSegment*segmentVersions); at <= upTo; at++ {
-		if o.At(at).Kind == KindRecord {
+		if o.At(at).hasRecord() {
 			*o.RecordAt(at) = Record{} // it may be large, and the rest of its segment may stay for long
 		}
 	}
 	o.dropped = upTo
-	o.raiseFloor(upTo+1, o.Len())
+	o.expireLeases()
 }

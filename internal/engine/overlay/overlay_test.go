@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -16,14 +17,15 @@ type twin struct {
 
 func (w *twin) write(key Key, kind Kind) {
 	o := &w.overlay
-	switch latest, at := o.Find(key), o.Last()+1; kind {
+	switch v, _ := o.Append(o.LinkOf(key), kind); kind {
 	case KindAccount:
-		o.Append(key, latest, kind).Account().Posting = uint64(at)
+		v.Account().Posting = uint64(o.Last())
 	case KindPayment:
-		o.Append(key, latest, kind).Payment().Number = uint64(at)
+		v.Payment().Number = uint64(o.Last())
 	default:
-		o.AppendRecord(key, latest, nil, nil).Due = int64(at)
+		o.SetRecord(nil, nil).Due = int64(o.Last())
 	}
+	key.Link = 0
 	w.byKey[key], w.keys = append(w.byKey[key], o.Last()), append(w.keys, key)
 }
 
@@ -45,8 +47,8 @@ func (w *twin) check(key Key) {
 	if n := len(versions); n > 0 && versions[n-1] > o.dropped {
 		want = versions[n-1]
 	}
-	o.Prefetch([]uint32{0, key.Hash})
-	if at := o.Find(key); at != 0 && !o.At(at).Replaced() {
+	o.Prefetch([]Link{0, o.Directory().find(key)})
+	if at := o.Find(key); at != 0 && !o.Replaced(at) {
 		switch v := o.At(at); v.Kind {
 		case KindAccount:
 			got = Position(v.Account().Posting)
@@ -71,7 +73,7 @@ func (w *twin) run(keeps []int, steps int) {
 	for _, keep := range keeps {
 		for range steps {
 			key := someKey()
-			w.write(key, Kind(random.IntN(3)))
+			w.write(key, Kind(random.IntN(4)))
 			o.Drop(o.dropped + Position(min(max(o.Len()-keep, 0), 3)))
 			if random.IntN(10) == 0 {
 				w.takeBack(min(random.IntN(6), o.Len()))
@@ -84,22 +86,65 @@ func (w *twin) run(keeps []int, steps int) {
 
 func TestTheOverlayAgreesWithANaiveTwinAsItGrowsAndShrinks(t *testing.T) {
 	w := &twin{t: t, hashes: 1 << 31}
-	w.run([]int{0, 10, 30_000, 100, 3000, 0}, 40_000)
-	if len(w.overlay.lines) != leastLines || len(w.overlay.segments) > 2 {
-		t.Errorf("empty again, it keeps %d lines and %d segments", len(w.overlay.lines), len(w.overlay.segments))
+	w.run([]int{0, 10, 30_000, 100, 3000, 0, 0, 0}, 40_000)
+	entries := 0
+	for i := range w.overlay.directory.shards {
+		entries += len(w.overlay.directory.shards[i].entries)
+	}
+	if entries > 4*leastFree*shards || len(w.overlay.segments) > 2 {
+		t.Errorf("empty again, it keeps %d entries and %d segments", entries, len(w.overlay.segments))
 	}
 }
 
-func TestKeysWithTheSameHashOverflowIntoLaterLines(t *testing.T) {
+func TestKeysWithTheSameHashAreToldApart(t *testing.T) {
 	(&twin{t: t, hashes: 5}).run([]int{45, 500, 10, 47}, 5000)
 }
 
-func TestPositionsMayOutgrowTheirSlots(t *testing.T) {
-	const first = 1<<40 + rebaseAfter - 5000 // as if so many had been written and dropped, and the base were about to move
+func TestPositionsMayOutgrow32Bits(t *testing.T) {
+	const first = 1<<40 - 5000 // as if so many had been written and dropped
 	w := &twin{t: t, hashes: 1 << 31}
 	w.overlay = Overlay{firstSegment: first / segmentVersions, dropped: first, last: first}
-	w.overlay.index = index{lines: make([]line, leastLines), base: 1 << 40, floor: (first + 1 - 1<<40) << 32}
-	if w.run([]int{40}, 20_000); w.overlay.base < first {
-		t.Errorf("the base is still %d", w.overlay.base)
+	w.run([]int{40}, 20_000)
+}
+
+// Other goroutines link keys long before their turn, while links expire and pass to other keys.
+func TestALinkLeadsToItsOwnKeyForAsLongAsItsLeaseIsValid(t *testing.T) {
+	type linked struct {
+		keys  []Key
+		lease Lease
+	}
+	w := &twin{t: t, byKey: map[Key][]Position{}}
+	o, random := &w.overlay, rand.New(rand.NewPCG(3, 4))
+	directory := o.Directory()
+	var waiting []chan linked
+	var used, expired int
+	for range 3000 {
+		batch, done := linked{keys: make([]Key, 1+random.IntN(100)), lease: directory.Lease()}, make(chan linked, 1)
+		for i := range batch.keys {
+			n := random.Uint64N(1 << random.IntN(20))
+			batch.keys[i] = Key{Keyed: n * 0xff51afd7ed558ccd, Hash: uint32(n * 0x9e3779b97f4a7c15 >> 32)}
+		}
+		go func() { directory.LinkAll(batch.keys, batch.lease); done <- batch }()
+		if waiting = append(waiting, done); len(waiting) < 8 {
+			continue
+		}
+		next := random.IntN(len(waiting))
+		if batch, waiting = <-waiting[next], slices.Delete(waiting, next, next+1); !o.Valid(batch.lease) {
+			expired++
+			continue
+		}
+		used++
+		o.Hold(batch.lease, len(batch.keys))
+		for _, key := range batch.keys {
+			unlinked := Key{Keyed: key.Keyed, Hash: key.Hash}
+			if w.check(unlinked); o.Find(key) != o.Find(unlinked) {
+				t.Fatalf("the link of key %d leads to %d, and not to %d", key.Keyed, o.Find(key), o.Find(unlinked))
+			}
+			w.write([]Key{key, unlinked}[random.IntN(8)/7], KindAccount)
+			o.Drop(o.Last() - Position(min(o.Len(), 200+random.IntN(20_000))))
+		}
+	}
+	if used < 100 || expired < 100 {
+		t.Errorf("%d leases were used, and %d had expired", used, expired)
 	}
 }

@@ -39,8 +39,8 @@ func (c *Set) Put(key []byte, hashes overlay.Key, value []byte, due logclock.Tim
 	if !n.Lasting && value != nil {
 		value = c.Arena.Clone(value)
 	}
-	latest := c.replace(hashes, len(key), len(value), int(n.Free))
-	r := c.Overlay.AppendRecord(hashes, latest, c.Arena.Clone(key), value)
+	c.append(c.Overlay.LinkOf(hashes), overlay.KindRecord, len(key), len(value), int(n.Free))
+	r := c.Overlay.SetRecord(c.Arena.Clone(key), value)
 	r.Due, r.Free, r.Implied = int64(due), n.Free, n.Implied
 	if !n.Implied {
 		c.records, c.Explicit = append(c.records, c.Overlay.Last()), c.Explicit+logentry.EffectOverhead+len(key)+len(value)
@@ -51,18 +51,34 @@ func (c *Set) Put(key []byte, hashes overlay.Key, value []byte, due logclock.Tim
 const TypedFreeBytes = 12
 
 // PutTyped is put for a value that the caller fills in. Its record would have so many bytes that count towards MaxLogBytes.
-func (c *Set) PutTyped(hashes overlay.Key, kind overlay.Kind, keyBytes, chargedBytes int) *overlay.Version {
-	return c.Overlay.Append(hashes, c.replace(hashes, keyBytes, chargedBytes+TypedFreeBytes, TypedFreeBytes), kind)
+func (c *Set) PutTyped(link overlay.Link, kind overlay.Kind, keyBytes, chargedBytes int) *overlay.Version {
+	return c.append(link, kind, keyBytes, chargedBytes+TypedFreeBytes, TypedFreeBytes)
 }
 
-// replace counts a new value for a key in the place of any that it has in this entry. It gives the key's latest version.
-func (c *Set) replace(hashes overlay.Key, keyBytes, valueBytes, free int) overlay.Position {
-	latest := c.Overlay.Find(hashes)
-	if c.Size, c.free = c.Size+valueBytes, c.free+free; latest <= c.Start {
+// PutHold is put for the implied record of a hold, as a form and the numbers that it leaves blank. Neither is copied.
+func (c *Set) PutHold(link overlay.Link, keyBytes int, form schema.HoldForm, blanks *overlay.Hold) {
+	charged, details := form.Size(blanks)
+	h := c.append(link, overlay.KindHold, keyBytes, charged+details, details).Hold()
+	*h = *blanks
+	h.Bytes, c.Overlay.SetRecord(nil, form.Record).Free = int32(charged+details), int32(details)
+}
+
+// append adds a version, and counts it in the place of any that its key has in this entry.
+func (c *Set) append(link overlay.Link, kind overlay.Kind, keyBytes, valueBytes, free int) *overlay.Version {
+	v, replaced := c.Overlay.Append(link, kind)
+	if c.Size, c.free = c.Size+valueBytes, c.free+free; replaced <= c.Start {
 		c.Size += logentry.EffectOverhead + keyBytes
-		return latest
+	} else {
+		c.uncount(replaced)
 	}
+	return v
+}
+
+func (c *Set) uncount(latest overlay.Position) {
+	var valueBytes, free int
 	switch v := c.Overlay.At(latest); v.Kind {
+	case overlay.KindHold:
+		valueBytes, free = int(v.Hold().Bytes), int(c.Overlay.RecordAt(latest).Free)
 	case overlay.KindAccount:
 		valueBytes, free = schema.ChargedAccountBytes(&v.Account().Balances)+TypedFreeBytes, TypedFreeBytes
 	case overlay.KindPayment:
@@ -74,7 +90,6 @@ func (c *Set) replace(hashes overlay.Key, keyBytes, valueBytes, free int) overla
 		}
 	}
 	c.Size, c.free = c.Size-valueBytes, c.free-free
-	return latest
 }
 
 // RecordAt gives the record of a version. That of a typed one is encoded anew.
@@ -83,23 +98,30 @@ func (c *Set) RecordAt(at overlay.Position) []byte {
 	switch v := c.Overlay.At(at); v.Kind {
 	case overlay.KindAccount:
 		var a money.Account
-		c.AccountAt(at, v.Account(), &a)
+		c.TypedAccountAt(at, &a)
 		return c.Arena.Clone(schema.AppendAccount(space[:0], &a, v.Account().Posting))
 	case overlay.KindPayment:
 		var d schema.Decision
 		d.SetPayment(v.Payment())
 		record, _ := d.Append(space[:0])
 		return c.Arena.Clone(record)
+	case overlay.KindHold:
+		return c.Arena.Clone(schema.AppendHold(space[:0], c.Overlay.RecordAt(at).Value, v.Hold()))
 	}
 	return c.Overlay.RecordAt(at).Value
 }
 
-// AccountAt fills in a, but for its name, from a version of overlay.KindAccount.
-func (c *Set) AccountAt(at overlay.Position, v *overlay.Account, a *money.Account) {
-	a.Balances, a.Limits = v.Balances, posting.Limits{}
-	if a.Terms = v.Terms; v.HasLimits {
+// TypedAccountAt reports whether a version is of overlay.KindAccount, and then fills in a, but for its name.
+func (c *Set) TypedAccountAt(at overlay.Position, a *money.Account) bool {
+	version := c.Overlay.At(at)
+	if version.Kind != overlay.KindAccount {
+		return false
+	}
+	v := version.Account()
+	if a.Balances, a.Terms, a.Limits = v.Balances, v.Terms, (posting.Limits{}); v.HasLimits {
 		a.Limits = *c.Overlay.LimitsAt(at)
 	}
+	return true
 }
 
 // Charged is the size that has been added since a mark, as far as it counts towards MaxLogBytes.
@@ -115,7 +137,7 @@ func (c *Set) RollBack(to Mark) {
 
 func (c *Set) OnlyDeletionsSince(from Mark) bool {
 	for at := from.last + 1; at <= c.Overlay.Last(); at++ {
-		if v := c.Overlay.At(at); v.Kind != overlay.KindRecord || !v.Replaced() && !schema.IsDeletion(c.Overlay.RecordAt(at).Key, c.RecordAt(at)) {
+		if v := c.Overlay.At(at); v.Kind != overlay.KindRecord || !c.Overlay.Replaced(at) && !schema.IsDeletion(c.Overlay.RecordAt(at).Key, c.RecordAt(at)) {
 			return false
 		}
 	}
@@ -125,7 +147,7 @@ func (c *Set) OnlyDeletionsSince(from Mark) bool {
 // Commit gives up all marks.
 func (c *Set) Commit() {
 	for _, at := range c.replaced {
-		if at <= c.Overlay.Last() && c.Overlay.At(at).Kind == overlay.KindRecord && c.Overlay.At(at).Replaced() { // or else that was undone
+		if at <= c.Overlay.Last() && c.Overlay.At(at).Kind == overlay.KindRecord && c.Overlay.Replaced(at) { // or else that was undone
 			c.Overlay.Release(at)
 		}
 	}
@@ -155,7 +177,7 @@ func (c *Set) Effects(withImplied bool, more []Ordered) (effects []logentry.Effe
 	}
 	more = slices.Grow(more, len(records))
 	for _, at := range records {
-		if r := c.Overlay.RecordAt(at); !c.Overlay.At(at).Replaced() {
+		if r := c.Overlay.RecordAt(at); !c.Overlay.Replaced(at) {
 			more = append(more, c.EffectAt(at, r.Key, logclock.Time(r.Due), r.Implied))
 		}
 	}

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/overlay"
 	"holdout/internal/keyhash"
 	"holdout/internal/lognode/logtime"
 	"holdout/internal/logpos"
@@ -61,4 +62,15 @@ func (l *Listed) LookUp(resident Resident, term logpos.Term, refused cluster.Par
 	named := len(l.records.Keys())
 	l.records.Follow(l.indirect.Commands)
 	l.lacking = append(l.lacking, resident.Supply(l.records, numbersFrom(named, l.records), l.asOf, term)...)
+	l.records.Plan(l.Commands)
 }
+
+// Link finds the batch's keys in the Directory of the sequencer that it will go to. It may run on any goroutine, and comes after LookUp.
+func (l *Listed) Link(d *overlay.Directory) {
+	if !l.Heavy { // its lease would often expire while it waits
+		l.records.Link(d)
+	}
+}
+
+// Directory is for Listed.Link.
+func (s *Sequencer) Directory() *overlay.Directory { return s.overlay.values.Directory() }

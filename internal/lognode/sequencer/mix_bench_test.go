@@ -145,6 +145,7 @@ func (l *busyLeader) listAll(frames [][]byte, listed chan<- []*Listed) {
 			decoded, _ := wire.Decode(slices.Clone(frame))
 			batch := List(decoded.(*wire.Batch), l.cluster.HashSecret)
 			batch.LookUp(l.tables, 0, cluster.PartitionSet{})
+			batch.Link(l.seq.Directory())
 			batches = append(batches, batch)
 		}
 		l.listing += time.Since(began)
