@@ -22,9 +22,10 @@ func (c *Cache) Apply(e *wire.Applied, hashes []uint64) {
 	c.advancing, c.latestTerm = true, e.Position.Term
 	reuse := Sample{At: c.at, horizon: e.Horizon()}
 	var prints [keysPerLock]fingerprint
+	var hints [keysPerLock]int
 	for effects := range slices.Chunk(e.Effects, keysPerLock) {
 		c.unlocked(func() {
-			c.prepareWrites(effects, hashes, prints[:])
+			c.prepareWrites(effects, hashes, prints[:], hints[:])
 			for i := range effects {
 				if c.mayReuseID(effects[i].Key, prints[i]) {
 					reuse.Keys = append(reuse.Keys, bytes.Clone(effects[i].Key))
@@ -33,7 +34,7 @@ func (c *Cache) Apply(e *wire.Applied, hashes []uint64) {
 		})
 		hashes = hashes[len(effects):]
 		for i := range effects {
-			c.write(effects[i].Key, prints[i], effects[i].Value)
+			c.write(effects[i].Key, prints[i], hints[i], effects[i].Value)
 		}
 	}
 	c.moveTo(e.Position)
@@ -61,8 +62,8 @@ func (c *Cache) mayReuseID(key []byte, f fingerprint) bool {
 // So every log checks every id against its own filter, and a leader whose filter has lost one is found out by the others.
 func (c *Cache) Reuses() <-chan Sample { return c.reuses }
 
-// prepareWrites gives the keys' fingerprints, and loads the memory that their writes will change.
-func (c *Cache) prepareWrites(effects []engine.Effect, hashes []uint64, prints []fingerprint) {
+// prepareWrites gives the keys' fingerprints and likely slots, and loads the memory that their writes will change.
+func (c *Cache) prepareWrites(effects []engine.Effect, hashes []uint64, prints []fingerprint, hints []int) {
 	var lines prefetcher
 	for i := range effects {
 		prints[i] = fingerprint{hashes[i], uint32(keyset.Hash(effects[i].Key))}
@@ -70,7 +71,7 @@ func (c *Cache) prepareWrites(effects []engine.Effect, hashes []uint64, prints [
 	}
 	lines.flush()
 	for i := range effects {
-		c.prefetchRest(effects[i].Key, prints[i].hash, &lines)
+		hints[i] = c.locate(effects[i].Key, prints[i].hash, &lines)
 	}
 	lines.flush()
 }
@@ -90,15 +91,16 @@ func (c *Cache) prefetch(key []byte, hash uint64, lines *prefetcher) {
 	}
 }
 
-// prefetchRest is the second round, once the lines of prefetch have been loaded.
-func (c *Cache) prefetchRest(key []byte, hash uint64, lines *prefetcher) {
+// locate is the second round, once the lines of prefetch have been loaded. It gives a hint for table.findAt.
+func (c *Cache) locate(key []byte, hash uint64, lines *prefetcher) (hint int) {
 	if t := c.partitionOf(hash).tableOf(key); t != nil {
-		t.prefetchRest(hash, lines)
+		return t.locate(hash, lines)
 	}
+	return noHint
 }
 
 // write applies one effect. A hold that is settled enters the filter before it leaves its table, since the leader may look in between.
-func (c *Cache) write(key []byte, f fingerprint, record []byte) {
+func (c *Cache) write(key []byte, f fingerprint, hint int, record []byte) {
 	p := c.partitionOf(f.hash)
 	t := p.tableOf(key)
 	if t == nil {
@@ -118,6 +120,6 @@ func (c *Cache) write(key []byte, f fingerprint, record []byte) {
 	if record == nil {
 		c.remove(t, f)
 	} else if !c.excluded.Has(cluster.PartitionOfHash(f.hash)) {
-		c.put(p, t, f, record, true)
+		c.putAt(p, t, hint, f, record, true)
 	}
 }

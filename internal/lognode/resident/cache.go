@@ -27,6 +27,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/cpu"
+
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
@@ -49,6 +51,7 @@ type Cache struct {
 	mu      spinningLock
 	// A reader waits for its cache misses without mu. It holds prefetching meanwhile, so that their memory is not unmapped.
 	prefetching sync.RWMutex
+	_           cpu.CacheLinePad // keeps what changes all the time away from what each lookup reads
 
 	at         logpos.Position // zero while the cache follows no log
 	advancing  bool            // some effects of the entry after at are in the tables already
@@ -56,6 +59,7 @@ type Cache struct {
 	horizon    engine.Uptime
 	partitions [cluster.Partitions]partition
 	excluded   cluster.PartitionSet
+	_          cpu.CacheLinePad
 	tableBytes int64
 	copyDebt   int // slots that have been copied, and that later writes have yet to make up for: see slotsPerWrite
 	allocator  allocator

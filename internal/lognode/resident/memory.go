@@ -117,6 +117,15 @@ func (p *prefetcher) add(line *byte) {
 	}
 }
 
+// addThree is quicker than three calls of add.
+func (p *prefetcher) addThree(first, second, third *byte) {
+	if p.n+3 >= len(p.lines) {
+		p.flush()
+	}
+	*(*[3]*byte)(p.lines[p.n:]) = [3]*byte{first, second, third}
+	p.n += 3
+}
+
 // flush may run while another goroutine writes those lines. That is harmless, since nothing depends on the bytes that it reads.
 //
 //go:norace

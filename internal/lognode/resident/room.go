@@ -74,8 +74,13 @@ func (c *Cache) growsEarly(p *partition, t *table) bool {
 
 // put keeps a record. If there is no room for a new key, it evicts another if it may, and otherwise leaves the new one out.
 func (c *Cache) put(p *partition, t *table, f fingerprint, record []byte, mayEvict bool) {
+	c.putAt(p, t, noHint, f, record, mayEvict)
+}
+
+// putAt is put with a hint for table.findAt.
+func (c *Cache) putAt(p *partition, t *table, hint int, f fingerprint, record []byte, mayEvict bool) {
 	c.copyDebt = max(c.copyDebt-slotsPerWrite, 0)
-	i, found := t.find(f)
+	i, found := t.findAt(hint, f)
 	if !found && (p.crowded(t) || c.growsEarly(p, t)) {
 		if !c.grow(p, t) {
 			t.complete, t.evicted = false, true

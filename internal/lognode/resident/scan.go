@@ -200,7 +200,7 @@ func (s *Scan) prepareRecords(records []engine.Effect, prints []fingerprint) err
 	for i, r := range records {
 		hashes[i] = s.cache.secret.Hash(r.Key)
 	}
-	s.cache.prepareWrites(records, hashes[:], prints)
+	s.cache.prepareWrites(records, hashes[:], prints, new([keysPerLock]int)[:])
 	for i, r := range records {
 		belongs := cluster.PartitionOfHash(prints[i].hash) == s.lowest && s.cache.partitions[s.lowest].tableOf(r.Key) != nil
 		if !belongs || r.Value == nil || !schema.Sound(r.Key, r.Value) || r.Key[0] == engine.NamespaceID && schema.ForgetAt(r.Value) != 0 {

@@ -34,7 +34,8 @@ func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from logpos.
 		hashes[i] = records.KeyedHash(number, c.secret)
 	}
 	space := make([]byte, 0, usualRecordBytes*len(numbers))
-	c.prepareReads(keys, numbers, hashes[:])
+	var hints [keysPerLock]int
+	c.prepareReads(keys, numbers, hashes[:], hints[:])
 
 	c.mu.RLock()
 	defer c.mu.RUnlock()
@@ -43,7 +44,7 @@ func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from logpos.
 	}
 	sample, sampling := Sample{At: c.at, horizon: c.horizon}, c.sampler.wanted.Load() && !c.advancing
 	for i, number := range numbers {
-		record, known := c.lookUp(keys[number], fingerprint{hashes[i], uint32(checks[number])})
+		record, known := c.lookUp(keys[number], fingerprint{hashes[i], uint32(checks[number])}, hints[i])
 		if !known {
 			others = append(others, number)
 			continue
@@ -64,7 +65,7 @@ func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from logpos.
 }
 
 // prepareReads loads the memory that the lookups of some keys will read. That is most of their time, and the log's writes need not wait for it.
-func (c *Cache) prepareReads(keys [][]byte, numbers []uint32, hashes []uint64) {
+func (c *Cache) prepareReads(keys [][]byte, numbers []uint32, hashes []uint64, hints []int) {
 	c.prefetching.RLock()
 	defer c.prefetching.RUnlock()
 	var lines prefetcher
@@ -76,20 +77,20 @@ func (c *Cache) prepareReads(keys [][]byte, numbers []uint32, hashes []uint64) {
 	lines.flush()
 	c.mu.RLock()
 	for i, number := range numbers {
-		c.prefetchRest(keys[number], hashes[i], &lines)
+		hints[i] = c.locate(keys[number], hashes[i], &lines)
 	}
 	c.mu.RUnlock()
 	lines.flush()
 }
 
 // lookUp gives a record that is valid while the lock is held. It is nil for a key that is known to be absent.
-func (c *Cache) lookUp(key []byte, f fingerprint) (record []byte, known bool) {
+func (c *Cache) lookUp(key []byte, f fingerprint, hint int) (record []byte, known bool) {
 	p := c.partitionOf(f.hash)
 	t := p.tableOf(key)
 	if t == nil {
 		return nil, c.ended.provesAbsent(key, f.hash) && !c.excluded.Has(cluster.PartitionOfHash(f.hash))
 	}
-	if i, found := t.find(f); found {
+	if i, found := t.findAt(hint, f); found {
 		record = t.record(i)
 		return record, record != nil
 	}

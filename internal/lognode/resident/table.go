@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/bits"
+
+	"golang.org/x/sys/cpu"
 )
 
 // fingerprint stands for a key, so that a long name takes no more memory than a short one. The two
@@ -46,12 +48,8 @@ type table struct {
 	slots    memory
 	width    int
 	capacity int // in slots; at least one is always free
-	count    int
 
-	spills     map[fingerprint][]byte // a spilled record that is not here is unknown, and must be fetched
-	spillBytes int64
-	wouldFit   int // how many of the spills a wider slot could hold
-	dropped    int // likewise, of the records that found no room to spill since the table was last copied
+	spills map[fingerprint][]byte // a spilled record that is not here is unknown, and must be fetched
 
 	complete bool // it has a slot for every key of its kind in the partition
 	evicted  bool // it has left out a key since a scan last began
@@ -60,6 +58,14 @@ type table struct {
 	// last flipped. After a scan, a slot with the other mark has a key that the store lacks.
 	mark     byte
 	sweeping bool // the mark was flipped for a scan that has not ended
+
+	// Each lookup reads the fields above. These change all the time, and would take those out of the other cores' caches.
+	_          cpu.CacheLinePad
+	count      int
+	spillBytes int64
+	wouldFit   int // how many of the spills a wider slot could hold
+	dropped    int // likewise, of the records that found no room to spill since the table was last copied
+	_          cpu.CacheLinePad
 }
 
 func (t *table) bytes() int64 { return int64(len(t.slots.bytes)) + t.spillBytes }
@@ -78,40 +84,48 @@ func (t *table) after(i int) int {
 	return i
 }
 
-// prefetch is for the slot at which a search for the hash begins, and what follows it.
+// nearBytes is how far from its first slot a search usually gets. It takes in at least two slots.
+func (t *table) nearBytes() int { return max(2*lineBytes, t.width) }
+
+// prefetch is for the slots that are near the one at which a search for the hash begins.
 func (t *table) prefetch(hash uint64, p *prefetcher) {
 	if t.capacity > 0 {
-		at := t.home(hash) * t.width
-		p.add(&t.slots.bytes[at])
-		t.prefetchStates(at, 2, p)
+		slots, at := t.slots.bytes, t.home(hash)*t.width
+		last := len(slots) - 1
+		p.addThree(&slots[at], &slots[min(at+lineBytes, last)], &slots[min(at+t.nearBytes()+stateAt, last)])
 	}
 }
 
-// prefetchStates is for the states of the slots from an offset on, as far as they lie in so many cache lines.
-func (t *table) prefetchStates(at, lines int, p *prefetcher) {
-	for line := range lines {
-		p.add(&t.slots.bytes[min(at+line*max(lineBytes, t.width)+stateAt, len(t.slots.bytes)-1)])
-	}
-}
-
-// prefetchRest reads what prefetch has loaded, and asks for more if the search does not end there.
-// That is so for about one key in five, and those misses took longer, one by one, than all the others together.
-func (t *table) prefetchRest(hash uint64, p *prefetcher) {
+// locate searches the slots that prefetch has loaded, and gives the one that probably has the key, as a hint for findAt.
+// If the search does not end there, it asks for more. Those misses took longer, one by one, than all the others together.
+func (t *table) locate(hash uint64, p *prefetcher) (hint int) {
 	if t.capacity == 0 {
-		return
+		return noHint
 	}
-	i := t.home(hash)
-	for passed := 0; passed <= max(lineBytes, t.width); passed, i = passed+t.width, t.after(i) {
-		if s := t.slot(i); s.free() {
-			return
-		} else if s.fingerprint().hash == hash {
-			if t.width > lineBytes {
-				p.add(&s[lineBytes])
-			}
-			return
+	slots, width, home := t.slots.bytes, t.width, t.home(hash)
+	at := home * width
+	for i, end := home, min(at+t.nearBytes(), len(slots)-width); at <= end; i, at = i+1, at+width {
+		if s := slot(slots[at : at+headBytes]); s.fingerprint().hash == hash {
+			return i
+		} else if s.free() {
+			return noHint
 		}
 	}
-	t.prefetchStates(i*t.width, 4, p)
+	step, last := max(lineBytes, width), len(slots)-1
+	p.addThree(&slots[min(at+stateAt, last)], &slots[min(at+step+stateAt, last)], &slots[min(at+2*step+stateAt, last)])
+	return noHint
+}
+
+const noHint = -1
+
+// findAt is find, but spares the search if the key is in the hinted slot. The table may have changed in any way since the hint was given.
+func (t *table) findAt(hint int, f fingerprint) (i int, found bool) {
+	if uint(hint) < uint(t.capacity) {
+		if s := t.slot(hint); !s.free() && s.fingerprint() == f {
+			return hint, true
+		}
+	}
+	return t.find(f)
 }
 
 // find gives the number of a key's slot, or else of the free one where it would go.
