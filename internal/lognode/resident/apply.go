@@ -21,25 +21,9 @@ func (c *Cache) Apply(e *wire.Applied, hashes []uint64) {
 	}
 	c.advancing, c.latestTerm = true, e.Position.Term
 	reuse := Sample{At: c.at, horizon: e.Horizon()}
-	if len(e.Effects) < leastEffectsBeside {
-		c.writeAll(e.Effects, hashes, &reuse)
-	} else {
-		c.writeBeside(e.Effects, hashes, &reuse)
-	}
-	c.moveTo(e.Position)
-	c.ended.follow(&e.Times)
-	offer(c.reuses, reuse)
-	c.horizon = max(c.horizon, e.Horizon()) // the voting core's entries have none
-	for len(c.filter.generations) > 0 && c.filter.generations[0].until <= c.horizon {
-		c.free(c.filter.dropOldest(c.horizon))
-	}
-}
-
-// writeAll applies effects in their order, and adds to reuse the ids that may have been used before.
-func (c *Cache) writeAll(effects []engine.Effect, hashes []uint64, reuse *Sample) {
 	var prints [keysPerLock]fingerprint
 	var hints [keysPerLock]int
-	for effects := range slices.Chunk(effects, keysPerLock) {
+	for effects := range slices.Chunk(e.Effects, keysPerLock) {
 		c.unlocked(func() {
 			c.prepareWrites(effects, hashes, prints[:], hints[:])
 			for i := range effects {
@@ -52,6 +36,13 @@ func (c *Cache) writeAll(effects []engine.Effect, hashes []uint64, reuse *Sample
 		for i := range effects {
 			c.write(effects[i].Key, prints[i], hints[i], effects[i].Value)
 		}
+	}
+	c.moveTo(e.Position)
+	c.ended.follow(&e.Times)
+	offer(c.reuses, reuse)
+	c.horizon = max(c.horizon, e.Horizon()) // the voting core's entries have none
+	for len(c.filter.generations) > 0 && c.filter.generations[0].until <= c.horizon {
+		c.free(c.filter.dropOldest(c.horizon))
 	}
 }
 

@@ -12,7 +12,7 @@
 // For an id, the table of open holds must be complete, and the filter must have been given every settled
 // id of the partition, and have lost none that could be this one. In all other cases the stores are asked.
 //
-//	apply.go    following the log; beside.go, on two goroutines
+//	apply.go    following the log
 //	supply.go   answering the leader, and sampling those answers for a check
 //	ended.go    proving that a hold has had no late payment or refund
 //	scan.go     loading from a store; a later scan compares instead

@@ -153,11 +153,6 @@ func (t *table) record(i int) []byte {
 
 func (t *table) fits(record []byte) bool { return headBytes+len(record) <= t.width }
 
-// takesInPlace reports whether setting a used slot to a record would change nothing but that slot.
-func (t *table) takesInPlace(i int, record []byte) bool {
-	return record != nil && t.fits(record) && t.slot(i)[stateAt]&^markBit != spilled
-}
-
 // set writes the slot that find gave. A record that is nil becomes unknown.
 func (t *table) set(i int, f fingerprint, record []byte) {
 	s := t.slot(i)

@@ -1,7 +1,6 @@
 package db
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,36 +37,13 @@ func suffices(key, record []byte, limit int) bool {
 
 // updateCache must come before the entry can be read. Every site does it, read
 // or not, so that any copy can take over the reads at once.
-//
-// That is most of the applier's time, and nearly all of it is waits for memory. So several goroutines share a large entry, by partitions.
 func (d *DB) updateCache(e *wire.Applied, hashes []uint64, fed cluster.PartitionSet) {
-	const effectsPerShare, mostShares = 1024, 3
-	shares := min(len(hashes)/effectsPerShare, mostShares)
-	if shares < 2 {
-		d.updateCacheOf(e, hashes, fed)
-		return
-	}
-	var sets [mostShares]cluster.PartitionSet
-	dealt := 0
-	for p := range fed.All() {
-		sets[dealt%shares].Add(p)
-		dealt++
-	}
-	var others sync.WaitGroup
-	for _, set := range sets[1:shares] {
-		others.Go(func() { d.updateCacheOf(e, hashes, set) })
-	}
-	d.updateCacheOf(e, hashes, sets[0])
-	others.Wait()
-}
-
-func (d *DB) updateCacheOf(e *wire.Applied, hashes []uint64, partitions cluster.PartitionSet) {
 	var effects [table.PrefetchBatch]*engine.Effect
 	var picked [table.PrefetchBatch]uint64
 	for next := 0; next < len(hashes); {
 		n := 0
 		for ; next < len(hashes) && n < len(picked); next++ {
-			if partitions.Has(cluster.PartitionOfHash(hashes[next])) && cacheable(e.Effects[next].Key) {
+			if cacheable(e.Effects[next].Key) && fed.Has(cluster.PartitionOfHash(hashes[next])) {
 				effects[n], picked[n] = &e.Effects[next], hashes[next]
 				n++
 			}
