@@ -1,9 +1,12 @@
 package socket
 
 import (
+	"cmp"
 	"errors"
+	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 )
@@ -24,6 +27,8 @@ type Outlet struct {
 	unsent []byte
 	err    error            // the first, which is final
 	offer  func(fd uintptr) // offerUnsent, bound once so that Write allocates nothing
+
+	gathered *[]byte // what has been written during a call of gather, or nil outside one
 }
 
 // NewOutlet returns the Outlet of a connection, or nil if that has no descriptor. Nothing else may be using conn.
@@ -37,20 +42,82 @@ func NewOutlet(conn net.Conn) *Outlet {
 	return o
 }
 
-// WriteThroughOutlet has c send its records through a new Outlet, and returns that. If there is
-// no descriptor, it returns nil and changes nothing. Nothing else may be using c.
-func (c TLS) WriteThroughOutlet() *Outlet {
+// WriteThroughOutlet has c send its records through a new Outlet. It returns that, and a writer to use in place of c, from one
+// goroutine at a time. If there is no descriptor, it returns nil and c, and changes nothing. Nothing else may be using c.
+func (c TLS) WriteThroughOutlet() (*Outlet, io.Writer) {
 	o := NewOutlet(c.raw.Conn)
-	if o != nil {
-		c.raw.out = o
+	if o == nil {
+		return nil, c
 	}
-	return o
+	c.raw.out = o
+	return o, gatheringWriter{c, o}
+}
+
+const (
+	// recordBytes is the most that TLS puts in one record. It writes each record by itself.
+	recordBytes = 16 << 10
+	// GatheredBytes is the most that goes out in one system call, and leaves room for the records' headers.
+	GatheredBytes = maxCallBytes - recordBytes
+)
+
+// gatheringWriter gives the kernel many records at once. It then needs fewer system calls, and can make larger packets.
+type gatheringWriter struct {
+	records io.Writer
+	outlet  *Outlet
+}
+
+func (w gatheringWriter) Write(b []byte) (written int, err error) {
+	if len(b) <= recordBytes {
+		return w.records.Write(b)
+	}
+	for some := range slices.Chunk(b, GatheredBytes) {
+		if err := w.outlet.gather(w.records, some); err != nil {
+			return written, err
+		}
+		written += len(some)
+	}
+	return written, nil
+}
+
+// gatherings is shared, so that a connection which is not writing takes no such memory.
+var gatherings = sync.Pool{New: func() any { return new(make([]byte, 0, maxCallBytes)) }}
+
+// gather writes b to a writer that leads to the outlet, and offers the kernel all that comes of it together.
+func (o *Outlet) gather(above io.Writer, b []byte) error {
+	gathered := gatherings.Get().(*[]byte)
+	defer gatherings.Put(gathered)
+	*gathered = (*gathered)[:0]
+	o.mu.Lock()
+	o.gathered = gathered
+	o.mu.Unlock()
+
+	_, err := above.Write(b)
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.gathered = nil
+	return cmp.Or(err, o.writeOrKeep(*gathered))
 }
 
 // Write takes all of b, or fails.
 func (o *Outlet) Write(b []byte) (int, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.gathered != nil && len(*o.gathered)+len(b) <= maxUnsentBytes {
+		*o.gathered = append(*o.gathered, b...)
+	} else if o.gathered != nil {
+		o.err = cmp.Or(o.err, errUnsent)
+	} else {
+		o.err = o.writeOrKeep(b)
+	}
+	if o.err != nil {
+		return 0, o.err
+	}
+	return len(b), nil
+}
+
+// writeOrKeep offers b to the kernel, unless earlier bytes wait, and keeps the rest. The caller holds mu.
+func (o *Outlet) writeOrKeep(b []byte) error {
 	rest := b
 	if len(o.unsent) == 0 && o.err == nil {
 		o.unsent = b
@@ -62,11 +129,10 @@ func (o *Outlet) Write(b []byte) (int, error) {
 	if o.err == nil && len(o.unsent)+len(rest) > maxUnsentBytes {
 		o.err = errUnsent
 	}
-	if o.err != nil {
-		return 0, o.err
+	if o.err == nil {
+		o.unsent = append(o.unsent, rest...)
 	}
-	o.unsent = append(o.unsent, rest...)
-	return len(b), nil
+	return o.err
 }
 
 // Drained reports whether the kernel has taken all that was written.

@@ -1,10 +1,12 @@
 package socket
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"io"
 	"math/big"
 	"net"
@@ -26,13 +28,56 @@ func (c *cutShort) Write(b []byte) (int, error) {
 	return len(b), err
 }
 
-func TestBytesCountBeforeTheirRecordIsWhole(t *testing.T) {
+func selfSigned(t *testing.T) *tls.Config {
 	public, private, _ := ed25519.GenerateKey(rand.Reader)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}}}
+}
+
+func TestManyRecordsShareASystemCall(t *testing.T) {
+	near, far := connect(t)
+	server, received := Server(far, selfSigned(t)), make(chan []byte, 1)
+	go func() {
+		all, _ := io.ReadAll(server)
+		received <- all
+	}()
+	client := Client(near, &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
+	if err := client.Handshake(); err != nil {
+		t.Fatal(err)
+	}
+	outlet, out := client.WriteThroughOutlet()
+	offers := 0
+	outlet.offer = func(fd uintptr) {
+		offers++
+		outlet.offerUnsent(fd)
+	}
+	var sent []byte
+	sizes := []int{GatheredBytes, 100, recordBytes + 1, recordBytes, GatheredBytes}
+	for _, size := range sizes {
+		piece := make([]byte, size)
+		rand.Read(piece)
+		_, err := out.Write(piece)
+		if err = errors.Join(err, outlet.Drain()); err != nil {
+			t.Fatal(err)
+		}
+		sent = append(sent, piece...)
+	}
+	if offers != len(sizes) {
+		t.Errorf("%d writes were offered to the kernel in %d parts", len(sizes), offers)
+	}
+	if err := near.(*net.TCPConn).CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	if got := <-received; !bytes.Equal(got, sent) {
+		t.Errorf("%d bytes were written, and %d were read or they differ", len(sent), len(got))
+	}
+}
+
+func TestBytesCountBeforeTheirRecordIsWhole(t *testing.T) {
 	near, far := connect(t)
 	go func() {
 		link := &cutShort{Conn: near}
@@ -42,7 +87,7 @@ func TestBytesCountBeforeTheirRecordIsWhole(t *testing.T) {
 		client.Write(make([]byte, 10_000))
 		near.Close()
 	}()
-	server := Server(far, &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}}})
+	server := Server(far, selfSigned(t))
 	if _, err := server.Write([]byte{0}); err != nil {
 		t.Fatal(err)
 	}

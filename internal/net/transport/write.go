@@ -13,7 +13,7 @@ import (
 )
 
 // pieceBytes of a large frame are written at a time. An Outlet copies what the socket does not take, so this bounds that copy.
-const pieceBytes = 256 << 10
+const pieceBytes = socket.GatheredBytes
 
 // frameWriter moves frames from a queue to one connection.
 //
@@ -40,7 +40,7 @@ type frameWriter struct {
 func newFrameWriter(conn net.Conn, q *queue, layout *cluster.Live) *frameWriter {
 	w, out := &frameWriter{queue: q, layout: layout}, io.Writer(conn)
 	if encrypted, ok := conn.(*secured); ok {
-		w.outlet = encrypted.WriteThroughOutlet()
+		w.outlet, out = encrypted.WriteThroughOutlet()
 	} else if w.outlet = socket.NewOutlet(conn); w.outlet != nil {
 		out = w.outlet
 	}
