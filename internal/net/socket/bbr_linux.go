@@ -2,6 +2,7 @@ package socket
 
 import (
 	"net"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,6 +13,7 @@ import (
 // Ten seconds after it has last seen its shortest round trip, BBR allows only four packets at a time for 200 ms. That drains
 // the queue which the connection has built in the network. A connection that sends less than its link carries has built none,
 // and the probe only delays a fiftieth of its data, by up to 200 ms. A restart keeps the window, and begins the ten seconds anew.
+// CUBIC has no such probe, but collapses on a link that loses packets: see journal/tail-of-writes.md.
 func RestartBBR(conn net.Conn) (done bool) {
 	done = true
 	if raw := descriptor(conn); raw != nil {
@@ -36,14 +38,14 @@ func restartBBR(fd int) (done bool) {
 }
 
 // mayChooseBBR is false if a route has given it to a process that may not ask for it, and so could not go back to it.
-func mayChooseBBR() bool {
+var mayChooseBBR = sync.OnceValue(func() bool {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return false
 	}
 	defer unix.Close(fd)
 	return chooseCongestionControl(fd, "reno") && chooseCongestionControl(fd, "bbr")
-}
+})
 
 func chooseCongestionControl(fd int, name string) bool {
 	return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) == nil

@@ -23,5 +23,8 @@ func WriteNow(fd int, b []byte) (int, error) {
 // Backlog is not known on this system.
 func Backlog(net.Listener) int { return 0 }
 
+// RestartBBR has nothing to do on this system.
+func RestartBBR(net.Conn) (done bool) { return true }
+
 // Shun does nothing on this system.
 func Shun(net.Listener, []netip.Addr) {}

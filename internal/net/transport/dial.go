@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync/atomic"
 
 	"holdout/internal/format"
 )
@@ -15,6 +16,8 @@ import (
 type admitted struct {
 	net.Conn
 	raw net.Conn // under TLS
+
+	pulses atomic.Int64 // since BBR was last restarted
 }
 
 // abort closes at once. A plain close would leave the kernel sending all that it has taken, which can be megabytes.
@@ -73,7 +76,7 @@ func (n *Network) call(ctx context.Context, p *peer, lane Lane, active format.Ve
 		return nil, fmt.Errorf("reaching %s at %s: %w", to, target, err)
 	}
 	n.met.Meet(to)
-	return &admitted{conn, raw}, nil
+	return &admitted{Conn: conn, raw: raw}, nil
 }
 
 // tunnel asks an HTTP proxy to join conn to target. Buffering the answer loses

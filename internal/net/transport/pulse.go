@@ -21,8 +21,23 @@ func (n *Network) timePulses() {
 		select {
 		case <-ticker.C:
 			close(n.pulseDue.Swap(make(chan struct{})).(chan struct{}))
+			n.restartBBR()
 		case <-n.ctx.Done():
 			return
+		}
+	}
+}
+
+// pulsesPerRestart is 4 s, which leaves six for further tries before BBR would begin its probe.
+const pulsesPerRestart = 10
+
+// restartBBR follows each pulse, and keeps BBR from pausing the connections that have no backlog: see socket.RestartBBR.
+func (n *Network) restartBBR() {
+	for _, p := range *n.peers.Load() {
+		for lane := range p.out {
+			if to := p.out[lane].current.Load(); to != nil && to.pulses.Add(1) >= pulsesPerRestart && socket.RestartBBR(to.raw) {
+				to.pulses.Store(0)
+			}
 		}
 	}
 }
