@@ -9,6 +9,7 @@ package expanded
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"holdout/internal/cluster"
@@ -69,13 +70,21 @@ func Decode(data []byte, secret keyhash.Secret) (*Entry, error) {
 	return e, nil
 }
 
+// drafts are where effects are derived, before they are copied into memory of the right size. Nothing tells that
+// size beforehand, and fresh memory would have to be cleared, and copied again when it turned out too small.
+var drafts = sync.Pool{New: func() any { return new(impliedEffects) }}
+
 // derive works out the implied effects, once for all who need them.
 func (e *Entry) derive() (*impliedEffects, error) {
 	e.deriving.Do(func() {
-		e.implied.reserve(e.count)
-		e.failure = e.implied.derive(e.postings, e.secret, cluster.AllPartitions())
-		e.implied.dropReplaced(e.explicit, e.hashes)
-		e.implied.slots = nil
+		l := drafts.Get().(*impliedEffects)
+		l.items, l.data = l.items[:0], l.data[:0]
+		e.failure = l.derive(e.postings, e.secret, cluster.AllPartitions())
+		l.dropReplaced(e.explicit, e.hashes)
+		e.implied = impliedEffects{items: slices.Clone(l.items), data: slices.Clone(l.data)}
+		if cap(l.data)+cap(l.items)*usualBytes <= mostReusedBytes {
+			drafts.Put(l)
+		}
 	})
 	return &e.implied, e.failure
 }

@@ -31,10 +31,6 @@ type implied struct {
 	replaced        bool // a later effect has the same key, or it is a reference, so only the posting counts
 }
 
-func (l *impliedEffects) reserve(postings int) {
-	l.items, l.data = slices.Grow(l.items, 3*postings), slices.Grow(l.data, usualBytes*postings)
-}
-
 func (l *impliedEffects) keyOf(item *implied) []byte { return l.data[item.key:item.value:item.value] }
 
 func (l *impliedEffects) valueOf(item *implied) []byte {
