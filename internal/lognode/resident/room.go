@@ -21,15 +21,14 @@ const (
 	doubleUpTo = 4096
 	// Slots are widened once more than one record in so many is spilled.
 	recordsPerSpill = 256
-	// All partitions are about equally large, so all their tables want to be copied at the same moment. With 650 million accounts
-	// the cache would then follow no entry for half a minute. So a large table is copied somewhat early, and all together
-	// copy only slotsPerWrite slots for each key that is written. That is enough for each to have its turn before it is crowded,
-	// or has spilled one record in leastRecordsPerSpill. From then on it does not wait for its turn.
-	slotsPerWrite        = 24
-	slotsPerSpill        = 40 // on top of that, since spills take much memory
-	earlyPercent         = 72 // of its slots in use, for a table of accounts
-	fullPercent          = 86
+	// All partitions are about equally large, so all their tables would be copied at the same moment. With 650 million accounts
+	// the cache would then follow no entry for half a minute. So each large table has its own threshold: see turn.
+	// One of accounts grows when from earlyPercent to crowdedPercent of its slots are in use, or evicts at fullPercent.
+	earlyPercent, crowdedPercent, fullPercent = 72, 80, 86
+	// It is widened at the latest when it has spilled between one record in recordsPerSpill and one in leastRecordsPerSpill.
+	// Before its turn, all tables together copy only slotsPerWrite slots for each key that is written. That adds about a third to a write.
 	leastRecordsPerSpill = 16
+	slotsPerWrite        = 2
 	// longestRecord has room for a hold with the longest names. Only a stream's record can be longer.
 	longestRecord = 4 << 10
 )
@@ -48,7 +47,7 @@ func (c *Cache) room(p *partition, t *table) int64 {
 // holds is kept emptier, because each payment searches it in vain, and such a search is the longest.
 func (p *partition) crowded(t *table) bool {
 	if t == &p.accounts {
-		return 5*(t.count+1) > 4*t.capacity
+		return 100*(t.count+1) > crowdedPercent*t.capacity
 	}
 	return 2*(t.count+1) > t.capacity
 }
@@ -61,15 +60,21 @@ func (p *partition) isFull(t *table, capacity int) bool {
 	return 2*(t.count+1) > capacity
 }
 
-// growsEarly reports whether a table is nearly crowded, and it is a good moment to copy it.
-func (c *Cache) growsEarly(p *partition, t *table) bool {
-	if c.copyDebt > 0 || t.capacity < doubleUpTo {
+// turn spreads the partitions evenly from one threshold up to another. It takes any hash of the partition.
+func turn(hash uint64, first, last int) int {
+	return first + (last-first)*int(cluster.PartitionOfHash(hash))/cluster.Partitions
+}
+
+// growsEarly reports whether a large table is nearly crowded, and it is its turn to be copied.
+func (p *partition) growsEarly(t *table, hash uint64) bool {
+	if t.capacity < doubleUpTo {
 		return false
 	}
+	most := turn(hash, earlyPercent*t.capacity, crowdedPercent*t.capacity)
 	if t == &p.accounts {
-		return 100*t.count > earlyPercent*t.capacity
+		return 100*t.count > most
 	}
-	return 160*t.count > earlyPercent*t.capacity // in the same proportion as in crowded
+	return 2*crowdedPercent*t.count > most // in the same proportion as in crowded
 }
 
 // put keeps a record. If there is no room for a new key, it evicts another if it may, and otherwise leaves the new one out.
@@ -81,7 +86,7 @@ func (c *Cache) put(p *partition, t *table, f fingerprint, record []byte, mayEvi
 func (c *Cache) putAt(p *partition, t *table, hint int, f fingerprint, record []byte, mayEvict bool) {
 	c.copyDebt = max(c.copyDebt-slotsPerWrite, 0)
 	i, found := t.findAt(hint, f)
-	if !found && (p.crowded(t) || c.growsEarly(p, t)) {
+	if !found && (p.crowded(t) || p.growsEarly(t, f.hash)) {
 		if !c.grow(p, t) {
 			t.complete, t.evicted = false, true
 			if !mayEvict || t.count == 0 {
@@ -100,7 +105,7 @@ func (c *Cache) putAt(p *partition, t *table, hint int, f fingerprint, record []
 	}
 	if t.set(i, f, record); t.spillBytes != before || t.dropped != dropped {
 		c.tableBytes += t.spillBytes - before
-		c.widen(p, t)
+		c.widen(p, t, f.hash)
 		c.makeRoom(0)
 	}
 }
@@ -123,11 +128,10 @@ func (c *Cache) remove(t *table, f fingerprint) {
 	if !found {
 		return
 	}
-	c.copyDebt = max(c.copyDebt-slotsPerWrite, 0)
 	c.tableBytes -= t.spillBytes
 	t.remove(i)
 	c.tableBytes += t.spillBytes
-	if t.capacity > doubleUpTo && t.count < t.capacity/16 && !t.evicted && c.copyDebt == 0 {
+	if t.capacity > doubleUpTo && t.count < turn(f.hash, t.capacity/32, t.capacity/16) && !t.evicted {
 		c.resize(t, t.capacity/4, t.width)
 	}
 }
@@ -150,8 +154,8 @@ func (c *Cache) affordable(p *partition, t *table, capacity, width int) int {
 	return min(roundUp(capacity*width), len(t.slots.bytes)+int(c.room(p, t))) / width
 }
 
-func (c *Cache) widen(p *partition, t *table) {
-	if c.copyDebt = max(c.copyDebt-slotsPerSpill, 0); c.copyDebt > 0 && t.capacity >= doubleUpTo && t.wouldFit+t.dropped <= t.count/leastRecordsPerSpill {
+func (c *Cache) widen(p *partition, t *table, hash uint64) {
+	if c.copyDebt > 0 && t.capacity >= doubleUpTo && t.wouldFit+t.dropped <= turn(hash, t.count/recordsPerSpill, t.count/leastRecordsPerSpill) {
 		return
 	}
 	for t.wouldFit+t.dropped > t.count/recordsPerSpill {

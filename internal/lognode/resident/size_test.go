@@ -100,13 +100,42 @@ func TestLargeTablesTakeTurnsToGrowAndToWiden(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the race detector makes it slow, and it has one goroutine")
 	}
-	const few, many, mostAtOnce = 600_000, 860_000, 2000*(slotsPerWrite+slotsPerSpill)/doubleUpTo + 2
+	const few, many, mostAtOnce = 600_000, 860_000, 33
 	c, account, _ := filled(t, few, 0)
 	if all, most := reshaping(c, few, many, account); all < cluster.Partitions || most > mostAtOnce {
 		t.Errorf("%d tables have grown, and %d of them at once", all, most)
 	}
 	if all, most := reshaping(c, 0, many/8, make([]byte, leastWidth-headBytes+1)); all < cluster.Partitions || most > mostAtOnce {
 		t.Errorf("%d tables have been widened, and %d of them at once", all, most)
+	}
+}
+
+// Copying a slot takes a quarter as long as a write. So a few longer records must not make each write copy dozens.
+func TestAFewLongerRecordsWidenTheTablesSlowly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector makes it slow, and it has one goroutine")
+	}
+	const accounts, longer, writes = 900_000, 6000, 50_000
+	c, account, _ := filled(t, accounts, 0)
+	slots, long := c.partitions[0].accounts.capacity, make([]byte, leastWidth-headBytes+1)
+	reshaping(c, 0, longer, long)
+	for from := uint64(longer); from < writes; from += 2000 {
+		var effects []engine.Effect
+		for n := range uint64(2000) {
+			if effects = append(effects, engine.Effect{Key: numberedKey('a', from+n), Value: account}); n%20 == 0 {
+				effects[n].Value = long
+			}
+		}
+		c.applyNext(effects, hashesOf(effects))
+	}
+	copied := 0
+	for p := range c.partitions {
+		if c.partitions[p].accounts.width > leastWidth {
+			copied += slots
+		}
+	}
+	if t.Logf("%d writes have copied %d slots", writes, copied); copied == 0 || copied > 5*writes {
+		t.Fail()
 	}
 }
 
