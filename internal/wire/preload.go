@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
@@ -22,9 +23,14 @@ type Preload struct {
 	Cursor []byte // from the page before; empty for the first. For records, it is the lowest key that is wanted
 	// WantsCeiling asks a page of ids for CeilingOfAll. Since format.Fifth.
 	WantsCeiling bool
+	// Brief asks for a page of ids that is Brief. Since format.Sixth.
+	Brief bool
 }
 
-func (m *Preload) fields(f *codec.Fields) { codec.BoolField(f, 1, &m.WantsCeiling) }
+func (m *Preload) fields(f *codec.Fields) {
+	codec.BoolField(f, 1, &m.WantsCeiling)
+	codec.BoolField(f, 2, &m.Brief)
+}
 
 // Preloaded answers Preload.
 type Preloaded struct {
@@ -37,6 +43,9 @@ type Preloaded struct {
 	Ceiling idceiling.Ceiling // of IDs
 	// CeilingOfAll is at or above every id that any page of the scan has. It is nil if that is not known yet. Since format.Fifth.
 	CeilingOfAll *idceiling.Ceiling
+	// Brief makes an id take about 9 bytes instead of 16, and lets the page have IDsLeft. Since format.Sixth.
+	Brief   bool
+	IDsLeft uint64 // an estimate of how many the later pages have, or zero
 }
 
 func (m *Preloaded) fields(f *codec.Fields) {
@@ -44,6 +53,30 @@ func (m *Preloaded) fields(f *codec.Fields) {
 	codec.Field(f, 1, m.CeilingOfAll != nil, write, func(r *codec.Reader) {
 		m.CeilingOfAll = new(idceiling.Ceiling)
 		m.CeilingOfAll.Read(r)
+	})
+	codec.Field(f, 2, m.Brief, m.appendBrief, m.readBrief)
+}
+
+// appendBrief writes each time as its difference from the one before, which is nearly always zero.
+func (m *Preloaded) appendBrief(b []byte) []byte {
+	b = codec.AppendUint(codec.AppendUint(slices.Grow(b, 10*len(m.IDs)), m.IDsLeft), len(m.IDs))
+	var last engine.Uptime
+	for _, id := range m.IDs {
+		b, last = codec.AppendInt(binary.LittleEndian.AppendUint64(b, id.Hash), id.ForgetAt-last), id.ForgetAt
+	}
+	return b
+}
+
+func (m *Preloaded) readBrief(r *codec.Reader) {
+	if m.IDs != nil {
+		r.Fail()
+	}
+	var last engine.Uptime
+	m.Brief, m.IDsLeft = true, r.Uint()
+	m.IDs = readList(r, func(r *codec.Reader) SettledID {
+		hash := r.Uint64()
+		last += engine.Uptime(r.Int())
+		return SettledID{hash, last}
 	})
 }
 
@@ -66,7 +99,11 @@ func (m *Preload) read(r *codec.Reader) {
 func (m *Preloaded) append(b []byte) []byte {
 	b = logpos.AppendPosition(codec.AppendBytes(codec.AppendUint(b, m.ID), m.Failure), m.At)
 	b = logentry.AppendEffects(appendValue(b, m.Cursor), m.Records)
-	b = appendList(b, m.IDs, func(b []byte, id SettledID) []byte {
+	ids := m.IDs
+	if m.Brief {
+		ids = nil
+	}
+	b = appendList(slices.Grow(b, 18*len(ids)), ids, func(b []byte, id SettledID) []byte {
 		return codec.AppendInt(binary.LittleEndian.AppendUint64(b, id.Hash), id.ForgetAt)
 	})
 	return m.Ceiling.Append(b)
@@ -75,12 +112,6 @@ func (m *Preloaded) append(b []byte) []byte {
 func (m *Preloaded) read(r *codec.Reader) {
 	m.ID, m.Failure, m.At = r.Uint(), r.Text(), logpos.ReadPosition(r)
 	m.Cursor, m.Records = readValue(r), logentry.ReadEffects(r)
-	m.IDs = readList(r, func(r *codec.Reader) (id SettledID) {
-		for shift := 0; shift < 64; shift += 8 {
-			id.Hash |= uint64(r.Byte()) << shift
-		}
-		id.ForgetAt = engine.Uptime(r.Int())
-		return id
-	})
+	m.IDs = readList(r, func(r *codec.Reader) SettledID { return SettledID{r.Uint64(), engine.Uptime(r.Int())} })
 	m.Ceiling.Read(r)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,7 +59,8 @@ type Memory struct {
 	hurry    chan struct{} // signalled when something waits for Run
 	applying feed.Scratch  // scratch, of Run
 
-	loadingUntil atomic.Int64 // see IsLoading
+	takers       chan struct{} // has an element for each scan that is taking a page
+	loadingUntil atomic.Int64  // see IsLoading
 	checked      atomic.Uint64
 
 	mismatches atomic.Uint64
@@ -67,7 +69,7 @@ type Memory struct {
 
 // New gives a Memory that leaves the cache empty until Run is called.
 func New(cache *resident.Cache, cfg Config) *Memory {
-	return &Memory{Cache: cache, cfg: cfg, hurry: make(chan struct{}, 1)}
+	return &Memory{Cache: cache, cfg: cfg, hurry: make(chan struct{}, 1), takers: make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresPerTaker, 1))}
 }
 
 // Status adds the outcome of the comparisons to the cache's own.

@@ -22,9 +22,11 @@ const (
 	loadingLasts = 4 * preloadEvery
 	// pageTimeout is longer than a store waits to reach a position.
 	pageTimeout = 6 * time.Second
-	// A scan rests so many times as long as a page took: little while payments
-	// wait for the memory to fill, and as long as the stores' scrub when it only compares or gives way to them.
-	loadingRest, comparingRest = 1, 19
+	// A scan rests so many times as long as a page took. A leader that loads leaves half of the time to the
+	// fetches of its payments. A scan that only compares, or gives way to late payments, rests as long as the stores' scrub.
+	leadingRest, comparingRest = 1, 19
+	// coresPerTaker bounds the share of the log's cores that takes pages at any moment.
+	coresPerTaker = 3
 	// longestPage bounds the time that counts for a page, since most of a longer one was spent waiting.
 	longestPage = 10 * time.Millisecond
 )
@@ -86,16 +88,13 @@ func (m *Memory) scanStore(ctx context.Context, store cluster.Process) {
 
 func (m *Memory) runScan(ctx context.Context, store cluster.Process, scan *resident.Scan) error {
 	for {
-		began, rest := m.cfg.Clock.Monotonic(), time.Duration(loadingRest)
-		if scan.OnlyCompares() || !m.cfg.World.Leads() && m.cfg.World.WritesAreLate(began) { // a leader's may be late for want of it
-			rest = comparingRest
-		}
+		began := m.cfg.Clock.Monotonic()
 		page, ok := ask[*wire.Preloaded](ctx, m, store, pageTimeout, func(id uint64) {
-			request := scan.Request()
-			request.ID, request.WantsCeiling = id, request.WantsCeiling && m.cfg.Layout.Current().Format >= format.Fifth
+			request, active := scan.Request(), m.cfg.Layout.Current().Format
+			request.ID, request.WantsCeiling, request.Brief = id, request.WantsCeiling && active >= format.Fifth, request.IDs && active >= format.Sixth
 			m.cfg.World.Send(store, transport.Reads, &request)
 		})
-		if _, inTouch := m.cfg.Stores.Last(store); !ok && inTouch && ctx.Err() == nil {
+		if _, inTouch := m.cfg.Stores.Last(store); !ok && inTouch && scan.Request().IDs && ctx.Err() == nil {
 			continue // a scan of ids can take hours, so one lost message must not end it
 		}
 		arrived := m.cfg.Clock.Monotonic()
@@ -105,12 +104,30 @@ func (m *Memory) runScan(ctx context.Context, store cluster.Process, scan *resid
 		if !scan.OnlyCompares() {
 			m.loadingUntil.Store(int64(m.cfg.Clock.Monotonic() + loadingLasts))
 		}
-		if done, err := scan.Take(page); done || err != nil {
+		if done, err := m.take(scan, page); done || err != nil {
 			return err
 		}
-		restUntil := arrived + rest*min(arrived-began, longestPage) // the store has been resting since it sent the page
+		restUntil := arrived + m.restPerPage(scan, arrived)*min(arrived-began, longestPage) // the store has been resting since it sent the page
 		clock.Sleep(ctx, restUntil-m.cfg.Clock.Monotonic())
 	}
+}
+
+func (m *Memory) take(scan *resident.Scan, page *wire.Preloaded) (done bool, err error) {
+	m.takers <- struct{}{}
+	defer func() { <-m.takers }()
+	return scan.Take(page)
+}
+
+func (m *Memory) restPerPage(scan *resident.Scan, now time.Duration) time.Duration {
+	switch {
+	case scan.OnlyCompares():
+		return comparingRest
+	case m.cfg.World.Leads(): // its writes may be late for want of the memory
+		return leadingRest
+	case m.cfg.World.WritesAreLate(now):
+		return comparingRest
+	}
+	return 0
 }
 
 // reaches waits for the memory to get as far as a page, and reports whether that is of the log's own history.

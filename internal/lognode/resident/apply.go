@@ -41,9 +41,7 @@ func (c *Cache) Apply(e *wire.Applied, hashes []uint64) {
 	c.ended.follow(&e.Times)
 	offer(c.reuses, reuse)
 	c.horizon = max(c.horizon, e.Horizon()) // the voting core's entries have none
-	for len(c.filter.generations) > 0 && c.filter.generations[0].until <= c.horizon {
-		c.free(c.filter.dropOldest(c.horizon))
-	}
+	c.dropForgotten(c.horizon)
 }
 
 // mayReuseID reports whether an effect is the first to write an id, though the filter seems to have that id.

@@ -16,6 +16,7 @@
 //	supply.go   answering the leader, and sampling those answers for a check
 //	ended.go    proving that a hold has had no late payment or refund
 //	scan.go     loading from a store; a later scan compares instead
+//	loadids.go  making a filter of a store's ids, outside the locks
 //	room.go     dividing the memory, and evicting
 //	table.go    a flat hash table; filter.go, the Bloom filters; memory.go, their pages
 //
@@ -23,7 +24,7 @@
 package resident
 
 import (
-	"holdout/internal/logpos"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -34,6 +35,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/idceiling"
 	"holdout/internal/keyhash"
+	"holdout/internal/logpos"
 )
 
 // keysPerLock is how many keys are handled in one hold of the lock. It is enough for their
@@ -67,6 +69,8 @@ type Cache struct {
 	ended      endedHolds
 	applied    atomic.Uint64 // at.Index, without a lock
 
+	fillingBytes int64 // of the generations that scans are filling, which only they can free
+
 	hits, misses atomic.Uint64
 	sampler      sampler
 	reuses       chan Sample
@@ -83,7 +87,7 @@ type partition struct {
 
 	recordsScanned, idsScanned bool // since the last Recheck
 	recordScan, idScan         *Scan
-	// changed has the keys that the log has written since recordScan asked for a page. It is nil if no page is awaited.
+	// changed has the keys that the log has written since recordScan began. It is nil if there is no such scan.
 	changed map[fingerprint]struct{}
 }
 
@@ -149,9 +153,7 @@ func (c *Cache) Reset(at logpos.Position) {
 	defer c.change()()
 	c.moveTo(logpos.Position{})
 	c.forget(cluster.AllPartitions())
-	for len(c.filter.generations) > 0 {
-		c.free(c.filter.dropOldest(c.horizon))
-	}
+	c.dropForgotten(math.MaxInt64)
 	c.free(c.filter.next)
 	c.filter, c.horizon = filter{}, 0
 	c.moveTo(at)
@@ -181,6 +183,7 @@ func (c *Cache) forget(partitions cluster.PartitionSet) {
 		c.free(old.accounts.slots)
 		c.free(old.holds.slots)
 	}
+	c.unloadIDs(partitions)
 }
 
 // Applied is the index of the last entry that the cache has in full, or zero.
@@ -206,7 +209,7 @@ func (c *Cache) Status() logapi.Memory {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	status := logapi.Memory{
-		Bytes: c.tableBytes + c.filter.bytes(), Limit: c.budget, IDs: c.filter.count(),
+		Bytes: c.bytes(), Limit: c.budget, IDs: c.filter.count(),
 		Hits: c.hits.Load(), Misses: c.misses.Load(), Full: !c.filter.intact(c.horizon),
 	}
 	for i := range c.partitions {

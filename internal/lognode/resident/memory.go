@@ -48,13 +48,8 @@ func roundUp(bytes int) int {
 
 // allocate has the pages made at once, so that no fault happens later under the cache's lock.
 func (a *allocator) allocate(bytes int) memory {
-	if bytes < leastMappedBytes {
-		return memory{bytes: make([]byte, bytes)}
-	}
-	if bytes > hugePageBytes/2 {
-		m := reserve(bytes)
-		m.populate(0, bytes)
-		return m
+	if bytes < leastMappedBytes || bytes > hugePageBytes/2 {
+		return allocateAlone(bytes)
 	}
 	shared := &a.shared[hugePageBytes/bytes]
 	if *shared == nil || len((*shared).rest) < bytes {
@@ -62,6 +57,16 @@ func (a *allocator) allocate(bytes int) memory {
 		pages.Populate((*shared).rest)
 	}
 	return (*shared).carve(bytes)
+}
+
+// allocateAlone is allocate for memory that shares no page, and so needs no lock.
+func allocateAlone(bytes int) memory {
+	if bytes < leastMappedBytes {
+		return memory{bytes: make([]byte, bytes)}
+	}
+	m := reserve(bytes)
+	m.populate(0, bytes)
+	return m
 }
 
 // reserve gives memory that has no pages yet.

@@ -188,8 +188,25 @@ func (c *Cache) moveTable(t *table, slots memory, width int) {
 
 // makeRoom drops the filter's oldest generations, until the budget has room for so many more bytes.
 func (c *Cache) makeRoom(bytes int) {
-	for c.tableBytes+c.filter.bytes()+int64(bytes) > c.budget && len(c.filter.generations) > 0 {
-		c.free(c.filter.dropOldest(c.horizon))
+	for c.bytes()+int64(bytes) > c.budget && c.filter.oldest() != nil {
+		c.free(c.filter.dropFirst(c.filter.oldest(), c.horizon))
+	}
+}
+
+// bytes is all that counts against the budget.
+func (c *Cache) bytes() int64 { return c.tableBytes + c.filter.bytes() + c.fillingBytes }
+
+// dropForgotten frees the generations whose ids are all forgotten at a horizon.
+func (c *Cache) dropForgotten(horizon engine.Uptime) {
+	for s := c.filter.oldest(); s != nil && s.generations[0].until <= horizon; s = c.filter.oldest() {
+		c.free(c.filter.dropFirst(s, horizon))
+	}
+}
+
+// unloadIDs frees what scans have loaded of the ids of some partitions, none of which may have hasIDs.
+func (c *Cache) unloadIDs(partitions cluster.PartitionSet) {
+	for _, g := range c.filter.unload(partitions) {
+		c.free(g.memory)
 	}
 }
 
@@ -209,9 +226,9 @@ func (c *Cache) addID(hash uint64, forgetAt engine.Uptime) {
 			c.unlocked(func() { lines = c.allocator.allocate(bytes) })
 		}
 		f.next, f.prepared = memory{}, 0
-		f.begin(lines)
+		f.generations = append(f.generations, newGeneration(lines))
 	}
-	f.add(hash, forgetAt)
+	f.newest().add(hash, forgetAt)
 }
 
 // prepareGeneration makes the pages of a large next generation little by little, while the second half of the newest

@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/keyset"
 	"holdout/internal/engine/schema"
 	"holdout/internal/wire"
 )
@@ -21,14 +22,16 @@ var errObsolete = errors.New("the cache has forgotten the partition since the sc
 // or the settled ids of many. What the cache lacks is added, and what it has is compared. So the
 // first scan loads the cache, and each later one is its scrub. A Scan is for one goroutine.
 //
-// The log wins over the store. A page is as of some position between the one at which it was asked for and
-// the one at which it is taken. The keys that the log wrote between those two are skipped, and all
+// The log wins over the store. A page is as of some position between the one at which the scan began and
+// the one at which the page is taken. The keys that the log wrote between those two are skipped, and all
 // others have not changed. So after the last page each key has come from the store or from the log.
+// All pages ask for the same position, so a store that is fed only now and then waits just for the first.
 type Scan struct {
 	cache   *Cache
 	request wire.Preload
 	lowest  cluster.Partition // the only one, in a scan of records
 	loads   bool              // the cache may lack some of what it reads
+	filling filling           // in a scan that loads ids
 }
 
 // Recheck makes every partition due for a scan.
@@ -60,22 +63,33 @@ func (c *Cache) nextScan(available cluster.PartitionSet) *Scan {
 		holdsMayFit := p.holds.evicted && p.holds.count < p.holds.capacity/8
 		if p.recordScan == nil && (!p.recordsScanned || holdsMayFit) {
 			p.recordScan, s.lowest, s.loads = s, number, !p.accounts.complete || !p.holds.complete
+			p.changed = map[fingerprint]struct{}{}
 			p.accounts.beginScan()
 			p.holds.beginScan()
 			s.request.Partitions.Add(number)
 			return s
 		}
 	}
+	var unloaded, loaded cluster.PartitionSet
 	for number := range available.All() {
-		if p := &c.partitions[number]; p.idScan == nil && !p.idsScanned {
-			p.idScan, s.request.IDs, s.loads = s, true, s.loads || !p.hasIDs
-			s.request.Partitions.Add(number)
+		switch p := &c.partitions[number]; {
+		case p.idScan != nil || p.idsScanned:
+		case p.hasIDs:
+			loaded.Add(number)
+		default:
+			unloaded.Add(number)
 		}
 	}
-	if !s.request.IDs {
+	if s.loads = unloaded.Len() > 0; s.loads {
+		s.request.Partitions, s.request.WantsCeiling = unloaded, true
+		s.beginSeries()
+	} else if s.request.Partitions = loaded; loaded.Len() == 0 {
 		return nil
 	}
-	s.request.WantsCeiling = s.loads
+	s.request.IDs = true
+	for number := range s.request.Partitions.All() {
+		c.partitions[number].idScan = s
+	}
 	return s
 }
 
@@ -90,8 +104,7 @@ func (s *Scan) presize() {
 	if !worthwhile {
 		return
 	}
-	slots := reserve(bytes)
-	slots.populate(0, bytes) // this is the slow part, and holds no lock
+	slots := allocateAlone(bytes) // this is the slow part, and holds no lock
 	defer c.change()()
 	if p.recordScan == s && c.mayPresize(p, bytes, width) {
 		c.moveTable(&p.accounts, slots, width)
@@ -129,82 +142,112 @@ func (s *Scan) OnlyCompares() bool { return !s.loads }
 
 // Close ends a scan. If it has not had its last page, another will be due.
 func (s *Scan) Close() {
-	defer s.cache.change()()
+	c := s.cache
+	defer c.change()()
+	var unfinished cluster.PartitionSet
 	for number := range s.request.Partitions.All() {
-		p := &s.cache.partitions[number]
+		p := &c.partitions[number]
 		if p.recordScan == s {
 			p.recordScan, p.changed = nil, nil
 		}
 		if p.idScan == s {
-			p.idScan = nil
+			if p.idScan = nil; !p.hasIDs {
+				unfinished.Add(number)
+			}
 		}
 	}
+	c.unloadIDs(unfinished)
+	c.free(s.endGeneration().memory)
 }
 
-// Request asks for the next page. Only the answer to the latest request may be given to Take.
-func (s *Scan) Request() wire.Preload {
-	c := s.cache
-	defer c.change()()
-	if p := &c.partitions[s.lowest]; p.recordScan == s {
-		s.request.At, p.changed = c.at.Index, map[fingerprint]struct{}{}
-	}
-	return s.request
-}
+// Request asks for the next page. Only an answer to the latest request may be given to Take.
+func (s *Scan) Request() wire.Preload { return s.request }
 
 // Take reports whether the page was the last. The cache must have reached the page's position, and
 // the caller must have checked that it is one of the log's. After an error the scan cannot go on.
+//
+// It holds the locks only for short steps, so the log's entries and the other scans go on in between.
 func (s *Scan) Take(page *wire.Preloaded) (done bool, err error) {
-	c := s.cache
-	defer c.change()()
-	if page.At.Index < s.request.At || page.At.Index > c.at.Index {
-		return false, fmt.Errorf("the page is as of index %d, and not between %d and %d", page.At.Index, s.request.At, c.at.Index)
+	if at := s.cache.Applied(); at == 0 {
+		return false, errObsolete
+	} else if page.At.Index < s.request.At || page.At.Index > at {
+		return false, fmt.Errorf("the page is as of index %d, and not between %d and %d", page.At.Index, s.request.At, at)
 	}
 	s.request.Cursor = bytes.Clone(page.Cursor)
-	if s.request.IDs {
-		return s.takeIDs(page)
+	switch {
+	case !s.request.IDs:
+		err = s.takeRecords(page)
+	case s.loads:
+		err = s.loadIDs(page)
+	default:
+		err = s.compareIDs(page)
 	}
-	return s.takeRecords(page)
+	return len(page.Cursor) == 0, err
 }
 
-func (s *Scan) takeRecords(page *wire.Preloaded) (done bool, err error) {
-	c, p := s.cache, &s.cache.partitions[s.lowest]
-	if p.recordScan != s || p.changed == nil {
-		return false, errObsolete
+// step changes the cache, unless that has forgotten one of the scan's partitions.
+func (s *Scan) step(change func() error) error {
+	c := s.cache
+	defer c.change()()
+	for number := range s.request.Partitions.All() {
+		if p := &c.partitions[number]; p.recordScan != s && p.idScan != s {
+			return errObsolete
+		}
 	}
-	defer func() { p.changed = nil }()
+	return change()
+}
+
+func (s *Scan) takeRecords(page *wire.Preloaded) error {
+	c, p := s.cache, &s.cache.partitions[s.lowest]
 	var prints [keysPerLock]fingerprint
 	for records := range slices.Chunk(page.Records, keysPerLock) {
-		c.unlocked(func() { err = s.prepareRecords(records, prints[:]) })
-		for i := 0; i < len(records) && err == nil; i++ {
-			if _, changed := p.changed[prints[i]]; !changed {
-				err = c.takeRecord(p, records[i], prints[i])
-			}
+		err := s.checkRecords(records, prints[:])
+		if err == nil {
+			err = s.step(func() error { return c.takeSome(p, records, prints[:]) })
 		}
 		if err != nil {
-			return false, err
+			return err
 		}
 	}
-	if len(page.Cursor) > 0 {
+	return s.step(func() error {
+		if len(page.Cursor) == 0 {
+			p.recordsScanned = true
+			return errors.Join(c.endScan(&p.accounts), c.endScan(&p.holds))
+		}
 		if p.accounts.evicted && page.Cursor[0] == engine.NamespaceAccount {
 			s.request.Cursor = []byte{engine.NamespaceAccount + 1} // no more of them fit
 		}
-		return false, nil
-	}
-	p.recordsScanned = true
-	return true, errors.Join(c.endScan(&p.accounts), c.endScan(&p.holds))
+		return nil
+	})
 }
 
-// prepareRecords is prepareWrites for what comes from another process.
-func (s *Scan) prepareRecords(records []engine.Effect, prints []fingerprint) error {
-	var hashes [keysPerLock]uint64
+// checkRecords gives the fingerprints of records that have come from another process. It needs no lock.
+func (s *Scan) checkRecords(records []engine.Effect, prints []fingerprint) error {
+	c := s.cache
 	for i, r := range records {
-		hashes[i] = s.cache.secret.Hash(r.Key)
-	}
-	s.cache.prepareWrites(records, hashes[:], prints, new([keysPerLock]int)[:])
-	for i, r := range records {
-		belongs := cluster.PartitionOfHash(prints[i].hash) == s.lowest && s.cache.partitions[s.lowest].tableOf(r.Key) != nil
+		prints[i] = fingerprint{c.secret.Hash(r.Key), uint32(keyset.Hash(r.Key))}
+		belongs := cluster.PartitionOfHash(prints[i].hash) == s.lowest && c.partitions[s.lowest].tableOf(r.Key) != nil
 		if !belongs || r.Value == nil || !schema.Sound(r.Key, r.Value) || r.Key[0] == engine.NamespaceID && schema.ForgetAt(r.Value) != 0 {
 			return fmt.Errorf("the store has sent a malformed record under %.64q", r.Key)
+		}
+	}
+	return nil
+}
+
+func (c *Cache) takeSome(p *partition, records []engine.Effect, prints []fingerprint) error {
+	c.unlocked(func() {
+		var lines prefetcher
+		for i, r := range records {
+			p.tableOf(r.Key).prefetch(prints[i].hash, &lines)
+		}
+		lines.flush()
+	})
+	for i, r := range records {
+		if _, changed := p.changed[prints[i]]; changed {
+			continue
+		}
+		if err := c.takeRecord(p, r, prints[i]); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -243,50 +286,45 @@ func (c *Cache) endScan(t *table) error {
 	return nil
 }
 
-// takeIDs needs no list of changes: a filter only gains ids, and the log adds those that settle after request.At.
-func (s *Scan) takeIDs(page *wire.Preloaded) (done bool, err error) {
+// compareIDs fails if the filter lacks an id of the page that it cannot have lost or forgotten.
+func (s *Scan) compareIDs(page *wire.Preloaded) error {
 	c := s.cache
-	for number := range s.request.Partitions.All() {
-		if c.partitions[number].idScan != s {
-			return false, errObsolete
-		}
-	}
-	if page.CeilingOfAll != nil {
-		s.request.WantsCeiling = false
-		for number := range s.request.Partitions.All() {
-			c.partitions[number].ceiling = page.CeilingOfAll
-		}
-	}
-	c.filter.lostCeiling.Merge(&page.Ceiling)
 	for ids := range slices.Chunk(page.IDs, keysPerLock) {
-		c.unlocked(func() {
-			var lines prefetcher
-			first := 0
-			if s.loads { // an id is added to the newest generation alone, and each other would cost a cache miss
-				first = len(c.filter.generations) - 1
-			}
-			for _, id := range ids {
-				c.filter.prefetchFrom(first, id.Hash, &lines)
-			}
-			lines.flush()
+		err := s.step(func() (err error) {
+			c.unlocked(func() { err = c.findIDs(ids) })
+			return err
 		})
-		for _, id := range ids {
-			switch {
-			case id.ForgetAt <= max(c.horizon, c.filter.lostUntil):
-			case !c.partitionOf(id.Hash).hasIDs && !c.filter.intact(c.horizon): // it would only push out a newer one
-				c.filter.lostUntil = id.ForgetAt
-			case !c.partitionOf(id.Hash).hasIDs:
-				c.addID(id.Hash, id.ForgetAt)
-			case !c.filter.mayHave(id.Hash):
-				return false, fmt.Errorf("%w: the log's filter lacks a settled id of partition %d", ErrMismatch, cluster.PartitionOfHash(id.Hash))
-			}
+		if err != nil {
+			return err
 		}
 	}
 	if len(page.Cursor) > 0 {
-		return false, nil
+		return nil
 	}
+	return s.step(s.endIDs)
+}
+
+func (c *Cache) findIDs(ids []wire.SettledID) error {
+	var lines prefetcher
+	for _, id := range ids {
+		c.filter.prefetch(id.Hash, &lines)
+	}
+	lines.flush()
+	for _, id := range ids {
+		if id.ForgetAt > c.keepsIDsAfter() && !c.filter.mayHave(id.Hash) {
+			return fmt.Errorf("%w: the log's filter lacks a settled id of partition %d", ErrMismatch, cluster.PartitionOfHash(id.Hash))
+		}
+	}
+	return nil
+}
+
+// keepsIDsAfter never falls. An id that is forgotten at that time or before has lapsed, or counts as lost.
+func (c *Cache) keepsIDsAfter() engine.Uptime { return max(c.horizon, c.filter.lostUntil) }
+
+func (s *Scan) endIDs() error {
 	for number := range s.request.Partitions.All() {
-		c.partitions[number].hasIDs, c.partitions[number].idsScanned = true, true
+		p := &s.cache.partitions[number]
+		p.hasIDs, p.idsScanned = true, true
 	}
-	return true, nil
+	return nil
 }

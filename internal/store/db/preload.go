@@ -15,12 +15,13 @@ import (
 	"holdout/internal/wire"
 )
 
-// A page takes about 5 ms to make. The log asks for one at a time, and rests in between. Smaller pages are mostly overhead:
-// each sorts its partition's part of the write-back lists, and a follower's store first waits some 40 ms for the log's next entries.
+// A page takes about 5 ms to make. The log asks for one at a time. Smaller pages are mostly overhead:
+// each sorts its partition's part of the write-back lists.
 const (
 	preloadPageRecords = 32 << 10
 	preloadPageBytes   = 768 << 10
 	preloadPageBlocks  = 512
+	usualIDsInBlock    = 96
 )
 
 // ErrNotArchived says that the same Preload will succeed in a few seconds.
@@ -98,14 +99,24 @@ func (v *View) preloadIDs(q *wire.Preload, summed *idCeiling, page *wire.Preload
 			return v.DB.Check(err)
 		}
 	}
+	if first > 0 { // so there are many, and to grow the list would cost as much as reading them
+		page.IDs = make([]wire.SettledID, 0, preloadPageBlocks*usualIDsInBlock)
+	}
+	horizon, seen := v.At.Horizon(), uint64(0)
 	next, more, err := archive.Scan(first, preloadPageBlocks, func(key []byte, hash uint64, until int64) {
-		if forgetAt := engine.Uptime(until); forgetAt > v.At.Horizon() && q.Partitions.Has(cluster.PartitionOfHash(hash)) {
-			page.IDs = append(page.IDs, wire.SettledID{Hash: hash, ForgetAt: forgetAt})
+		if !q.Partitions.Has(cluster.PartitionOfHash(hash)) {
+			return
+		}
+		if seen++; engine.Uptime(until) > horizon {
+			page.IDs = append(page.IDs, wire.SettledID{Hash: hash, ForgetAt: engine.Uptime(until)})
 			page.Ceiling.Raise(key)
 		}
 	})
 	if more {
 		page.Cursor = codec.AppendUint(codec.AppendUint(nil, v.DB.archives.opening), next)
+	}
+	if page.Brief = q.Brief; q.Brief {
+		page.IDsLeft = seen * (max(v.archived[SettledIDs].End(), next) - next) / preloadPageBlocks
 	}
 	return v.DB.Check(err)
 }
