@@ -3,6 +3,7 @@ package resident
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -217,6 +218,7 @@ func TestNoOldIDPassesForNewWhileManyScansLoad(t *testing.T) {
 }
 
 // A follower feeds its stores only now and then, so each request for a later position would wait for that.
+// The store of this test stays at that position, so its pages have ever more records that the log has overwritten.
 func TestAllPagesOfAPartitionAskForOnePosition(t *testing.T) {
 	w := newWorld(t, 1, ample)
 	for range 100 {
@@ -226,12 +228,16 @@ func TestAllPagesOfAPartitionAskForOnePosition(t *testing.T) {
 	w.cache.Reset(w.last.Position)
 	s := w.cache.BeginScan(used)
 	defer s.Close()
+	stale := *w
+	stale.state = maps.Clone(w.state)
 	var asked []logpos.Index
 	for done, err := false, error(nil); !done; {
 		request := s.Request()
-		page := w.page(request, 10)
+		page := stale.page(request, 10)
 		asked = append(asked, request.At)
-		w.pay("TRANSFER")
+		for range 10 {
+			w.pay("TRANSFER")
+		}
 		w.release(0)
 		if done, err = s.Take(page); err != nil {
 			t.Fatal(err)
