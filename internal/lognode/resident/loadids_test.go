@@ -167,7 +167,7 @@ func TestAPartitionThatIsLoadedAgainLeavesTheOthersTheirIDs(t *testing.T) {
 			t.Fatal(err)
 		}
 		c.Exclude(excluded)
-		if status := c.Status(); status.IDPartitions != cluster.Partitions-excluded.Len() || old.missed(c) > 0 {
+		if status := c.Status(); status.IDPartitions != cluster.Partitions-excluded.Len() || status.IDs < int64(len(old))*9/10 || old.missed(c) > 0 {
 			t.Fatalf("without %v, %d ids pass for new: %+v", excluded, old.missed(c), status)
 		}
 		c.Exclude(cluster.PartitionSet{})
