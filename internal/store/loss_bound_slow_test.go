@@ -1,12 +1,14 @@
 package store
 
 import (
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"holdout/internal/lab/simdisk"
@@ -70,6 +72,43 @@ func TestSlowSyncsOfTheRedoLogDoNotAddUp(t *testing.T) {
 			if kept := l.momentAt(end).Writes; kept < reported || reported == 0 {
 				t.Errorf("the stores had reported %d writes as logged, and the site keeps %d", reported, kept)
 			}
+		}))
+	}
+}
+
+// Writes go on meanwhile if another copy keeps up. A power cut loses them here, so the store must not report them as logged.
+func TestAStoreThatCrashesWhileASyncHangsLacksOnlyTheLastWrites(t *testing.T) {
+	for name, unsyncedKept := range map[string]int{"the process crashes": 100, "the power fails": 0} {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
+			l := newLedger(t, 500, time.Hour)
+			var hangs atomic.Bool
+			returns := make(chan struct{})
+			stores := l.startWithRedoFault("one", func(int) error {
+				if hangs.Load() {
+					<-returns
+				}
+				return nil
+			})
+			s := stores[0]
+			l.workFor(2 * time.Second)
+			hangs.Store(true)
+			last := l.workFor(8 * time.Second)
+			s.await(last)
+			reported := s.report().Logged.Writes
+			left := s.memoryDisk().CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedKept, RNG: rand.New(rand.NewPCG(1, 2))})
+			close(returns)
+			s.crash()
+			s.log.silent.Store(true)
+			time.Sleep(reportEvery)
+			stores[0] = s.restartOn(left)
+			end := l.recoverFrom(stores)
+			if lost := time.Duration(last-end) * time.Millisecond; unsyncedKept > 0 && lost > 1500*time.Millisecond {
+				t.Errorf("the site goes back by %v", lost)
+			}
+			if kept := l.momentAt(end).Writes; kept < reported || reported == 0 {
+				t.Errorf("the store had reported %d writes as logged, and keeps %d", reported, kept)
+			}
+			l.expectSiteAt(stores, end)
 		}))
 	}
 }

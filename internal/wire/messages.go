@@ -378,6 +378,9 @@ type Report struct {
 // CrashLossBound is the longest time whose writes a forced recovery loses, if the last voter's stores crash and its log is lost.
 const CrashLossBound = 3 * time.Second
 
+// MaxUnlogged is how long a store's redo log may lack a write. It leaves room within the bound for the time from a write's entry to its reply.
+const MaxUnlogged = CrashLossBound - 250*time.Millisecond
+
 // Logged is how far a forced recovery could bring a store that has crashed.
 type Logged struct {
 	Time   engine.Time

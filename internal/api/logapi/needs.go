@@ -58,7 +58,7 @@ func (s InService) spareAt(store cluster.Process) (served, writable cluster.Part
 		return served, writable
 	}
 	served = s.Copies[store].Without(s.Cluster.Suspected(store).Without(s.Cluster.Disputed))
-	if !s.Leader.Store(store).ShortOfSpace {
+	if seen := s.Leader.Store(store); !seen.ShortOfSpace && !seen.PassedOver {
 		writable = served
 	}
 	return served, writable

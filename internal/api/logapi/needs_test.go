@@ -37,3 +37,17 @@ func TestACopyThatWasRuledAgainstIsNoSpare(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreThatIsPassedOverIsNoSpare(t *testing.T) {
+	c, all := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 1, 1), cluster.AllPartitions()
+	lead := &Status{Voters: []string{"ash", "chi"}, Outlook: Outlook{Voting: policy.Sound(c.Voting().Sites, c.Voting().Witnesses)}}
+	lead.Sites = map[string]SiteStatus{"ash": {Stores: map[cluster.Process]StoreStatus{"ash/store-0": {InTouch: true, PassedOver: true}}}}
+	in := InService{Cluster: c, Leader: lead, Copies: map[cluster.Process]cluster.PartitionSet{"ash/store-0": all, "chi/store-0": all}}
+	lead.Outlook.Copies = in.WritableCopies()
+	if lead.Foresee(c); lead.CanLose() != 0 || in.Needs("chi/log", MakingWay) == nil {
+		t.Errorf("chi can be spared, and the downfall is %v", lead.Downfall)
+	}
+	if err := in.Needs("ash/store-0", MakingWay); err != nil {
+		t.Errorf("the slow store cannot be stopped for its repair: %v", err)
+	}
+}

@@ -10,7 +10,7 @@ import (
 // Outlook is a leader's evidence on how many more sites or regions can be lost.
 type Outlook struct {
 	Voting voting.Survey                        `json:"voting"`
-	Copies map[quorum.Host]cluster.PartitionSet `json:"copies"` // what each site could serve now, and has room for
+	Copies map[quorum.Host]cluster.PartitionSet `json:"copies"` // what each site could serve now, and take writes to
 	// Regions has the places of every region, including those of a single place, which the survey leaves out.
 	Regions []quorum.HostSet `json:"regions,omitempty"`
 }

@@ -16,6 +16,7 @@ import (
 // Every log counts for itself, and so a new leader need not begin again.
 func (t *Table) Tick(now voting.Time) {
 	t.noteLevel()
+	t.noteWrites(now)
 	passed := min(now-t.ticked, remoteSilence)
 	t.ticked = now
 	for _, site := range t.sites {

@@ -1,13 +1,12 @@
 package copies
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -39,17 +38,43 @@ func TestEachPartitionIsLoggedAsFarAsTheBestVoterHasIt(t *testing.T) {
 	}
 }
 
-// Any site that counts as whole may become the last voter. So writes must wait for its redo logs, or it must not count.
-func TestNoWholeVoterLacksAMinuteOfWritesInItsRedoLogs(t *testing.T) {
-	const minute = 60_000
-	sound, slow := at(minute), at(minute)
-	sound.Logged, slow.Logged = wire.Logged{Time: sound.Time, Writes: minute}, wire.Logged{Time: at(1).Time, Writes: 1}
-	table := newTable()
-	now := hear(table, nil, reports{"chi/store-0": slow, "chi/store-1": slow, "dal/store-0": sound})
-	awaited := table.Logged(now, func(site string) bool { return site != "ash" })
-	var seen error
-	if lacks := time.Duration(awaited.Time - slow.Logged.Time); lacks > wire.CrashLossBound && table.Own(now, 0).Whole {
-		seen = fmt.Errorf("chi counts as whole and writes go on, while its redo logs lack %v of them", lacks)
+// Any store that counts may become the last copy. So it has logged all but the last 3 s, or writes wait for it.
+func TestNoStoreThatCountsLacksOverThreeSecondsOfWritesThatWentOn(t *testing.T) {
+	const hangsAt, returnsAt, step = 5 * time.Second, 65 * time.Second, 10 * time.Millisecond
+	for name, test := range map[string]struct {
+		hung       []cluster.Process
+		passedOver bool
+	}{
+		"no disk hangs":       {nil, false},
+		"one store":           {[]cluster.Process{"chi/store-0"}, true},
+		"a whole site":        {[]cluster.Process{"chi/store-0", "chi/store-1"}, true},
+		"every voter's store": {[]cluster.Process{"chi/store-0", "chi/store-1", "dal/store-0"}, false},
+	} {
+		table, stores := newTable(), []cluster.Process{"chi/store-0", "chi/store-1", "dal/store-0"}
+		for now := 2 * time.Second; now < returnsAt+time.Second; now += step { // with a write in each millisecond
+			for _, store := range stores {
+				r, logged := at(1), now-time.Second
+				if slices.Contains(test.hung, store) && now < returnsAt {
+					logged = min(logged, hangsAt)
+				}
+				r.Writes, r.Logged = uint64(now.Milliseconds()), wire.Logged{Time: engine.Time(logged), Writes: uint64(logged.Milliseconds())}
+				table.Observe(now, store, holding(table, store, r))
+			}
+			table.Tick(now)
+			awaited := table.Logged(now, func(site string) bool { return site != "ash" })
+			for _, store := range stores {
+				r, _ := table.Last(now, store)
+				lacks, passedOver := now-time.Duration(r.Logged.Time), table.PassedOver(now, store, awaited)
+				if lacks >= wire.CrashLossBound && !passedOver && awaited.Writes > r.Logged.Writes {
+					t.Fatalf("%s: %s counts and writes go on, while its redo log lacks %v of them", name, store, lacks)
+				}
+				if passedOver && (lacks < wire.MaxUnlogged || !test.passedOver) {
+					t.Fatalf("%s: %s is passed over at %v, when it lacks %v", name, store, now, lacks)
+				}
+			}
+			if test.passedOver && time.Duration(awaited.Time) < now-time.Second {
+				t.Fatalf("%s: writes wait at %v beside a sound site", name, now)
+			}
+		}
 	}
-	known.Bug(t, "slow-copy-loses-more", "counts as whole and writes go on", seen)
 }

@@ -40,7 +40,8 @@ type Table struct {
 
 	ticked          voting.Time
 	longestDowntime time.Duration
-	releases        []release // see SetReleased
+	releases        []release    // see SetReleased
+	writes          []writeCount // see noteWrites
 }
 
 type store struct {

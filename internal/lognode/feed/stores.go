@@ -195,6 +195,12 @@ func (s *Stores) Last(name cluster.Process) (r wire.Report, inTouch bool) {
 	return s.table.Last(s.now(), name)
 }
 
+func (s *Stores) PassedOver(name cluster.Process) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.table.PassedOver(s.now(), name, s.routes.Load().Logged)
+}
+
 func (s *Stores) Site(name string) (slowest wire.Report, whole bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -9,13 +9,11 @@ import (
 
 // If the last log is lost in a crash, a forced recovery goes on from the stores' redo logs, and loses the writes that those lack.
 //
-// Invariant: no command runs while a write that the voters' redo logs lack is as old as maxUnlogged.
+// Invariant: no command runs while a write that the best of the voters' redo logs lack is as old as wire.MaxUnlogged.
 // So the writes that such a recovery loses were all made within that time, however slow the stores' disks are.
+// That holds for every store but those that are passed over: see copies.Table.PassedOver.
 
-// maxUnlogged leaves room within the bound for the time from a write's entry to its reply.
-const maxUnlogged = wire.CrashLossBound - 250*time.Millisecond
-
-// writeAges tells how many writes are as old as maxUnlogged. It goes by the leader's timers, since the log's time may stand still.
+// writeAges tells how many writes are as old as wire.MaxUnlogged. It goes by the leader's timers, since the log's time may stand still.
 type writeAges struct {
 	inherited uint64
 	old       uint64 // it begins with all that are inherited
@@ -35,7 +33,7 @@ func (w *writeAges) add(writes uint64, now voting.Time) {
 }
 
 func (w *writeAges) advance(now voting.Time) {
-	for len(w.young) > 0 && now-w.young[0].at >= maxUnlogged {
+	for len(w.young) > 0 && now-w.young[0].at >= wire.MaxUnlogged {
 		w.old, w.young = w.young[0].writes, w.young[1:]
 	}
 }
@@ -46,5 +44,5 @@ func (s *Sequencer) redoLogsLag() bool {
 	if logged == (wire.Logged{}) || logged.Writes >= ages.old {
 		return false
 	}
-	return ages.old > ages.inherited || time.Duration(s.executor.Time()-logged.Time) >= maxUnlogged
+	return ages.old > ages.inherited || time.Duration(s.executor.Time()-logged.Time) >= wire.MaxUnlogged
 }

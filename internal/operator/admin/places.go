@@ -76,6 +76,7 @@ type StoreStatus struct {
 	Problem    string          `json:"problem,omitempty"`
 
 	ShortOfSpace bool `json:"short_of_space,omitempty"` // so writes depend on the other copies of its partitions
+	PassedOver   bool `json:"passed_over,omitempty"`    // writes have gone on without its redo log, so a forced recovery from it can lose over 3 s
 
 	excused bool
 }
@@ -155,7 +156,7 @@ func (a answers) store(name cluster.Process, laid cluster.Store, view *logapi.St
 			store.State = StoreReceiving
 		}
 	}
-	store.ShortOfSpace = view.Sites[name.Place()].Stores[name].ShortOfSpace
+	store.ShortOfSpace, store.PassedOver = view.Store(name).ShortOfSpace, view.Store(name).PassedOver
 	store.LagWrites = view.Writes - min(view.Writes, writes)
 	return store
 }

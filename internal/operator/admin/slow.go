@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,9 +15,11 @@ import (
 // slowStoreSync is well above what a busy disk takes.
 const slowStoreSync = 100 * time.Millisecond
 
-// slowParts names the disks and the processors that are slow. The cluster works around each, so none costs redundancy by itself.
-func (a answers) slowParts(c *cluster.Cluster, leader voting.Survey) (list concerns) {
+// slowParts names the disks and the processors that are slow. The cluster works around each, so none costs redundancy,
+// but for a store that is passed over at one of the last two sites.
+func (a answers) slowParts(c *cluster.Cluster, view *logapi.Status) (list concerns) {
 	const runbook = "HoldoutWritesSlow"
+	leader := view.Outlook.Voting
 	var starved []cluster.Process
 	var least uint8 = 100
 	for _, p := range c.Processes() {
@@ -33,7 +36,11 @@ func (a answers) slowParts(c *cluster.Cluster, leader voting.Survey) (list conce
 				sync = time.Duration(store.SyncSeconds * float64(time.Second))
 			}
 		}
-		if a.redoLogLags(p) {
+		if view.Store(p).PassedOver && slices.Contains(view.Voters, p.Place()) {
+			list = append(list, Concern{Runbook: runbook, Degrades: len(view.Voters) <= 2, Text: fmt.Sprintf(
+				"Writes go on without the redo log of %s, which is over %.0f s behind. Until it has caught up, it is no copy that outlives %s, "+
+					"and writes would stop without the other copies. Mend its disk.", p, wire.CrashLossBound.Seconds(), cluster.LogAt(p.Place()))})
+		} else if a.redoLogLags(p) {
 			list.notice(runbook, "The redo log of %s is %.0f s behind. Writes wait for it unless another voter's stores keep up.", p, a.stores[p].RedoLagSeconds)
 		}
 		if sync != 0 {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/voting/quorum"
@@ -68,6 +69,18 @@ func TestStatusNamesTheRedoLogsThatWritesWaitFor(t *testing.T) {
 		}
 		if s := a.sumUp(c); !strings.HasPrefix(s.Reason, scene.reason) || !strings.Contains(s.Remedy, scene.remedy) {
 			t.Errorf("%+v:\n%v", scene, s)
+		}
+	}
+}
+
+func TestStatusSaysThatWritesGoOnWithoutAStoresRedoLog(t *testing.T) {
+	for want, sites := range map[Health][]string{Degraded: {"a", "b"}, Healthy: everybody} {
+		c := cluster.Loopback(sites, []string{"x"}, 1, 1000)
+		a := healthy(c)
+		a.logs["a"].Voters = sites
+		a.logs["a"].Sites["b"] = logapi.SiteStatus{InTouch: true, Whole: true, Stores: map[cluster.Process]logapi.StoreStatus{"b/store-0": {PassedOver: true}}}
+		if s := a.sumUp(c); s.Health != want || len(s.Concerns) != 1 || !strings.HasPrefix(s.Concerns[0].Text, "Writes go on without the redo log of b/store-0") {
+			t.Errorf("with %d sites:\n%v", len(sites), s)
 		}
 	}
 }

@@ -149,7 +149,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 	s.IDRetention, s.PostingRetention, s.ExpiryPaused, s.Importing = view.IDRetention, view.PostingRetention, view.ExpiryPaused, view.Importing
 	s.Backup = a.backup(c)
 	s.CertificatesExpire = a.firstExpiry()
-	s.Concerns = append(append(s.concerns(), a.slowParts(c, view.Outlook.Voting)...), a.keyConcerns(c, s.Time)...)
+	s.Concerns = append(append(s.concerns(), a.slowParts(c, view)...), a.keyConcerns(c, s.Time)...)
 	s.Concerns = append(s.Concerns, a.trailConcerns(c, s.Writable)...)
 	s.Health = s.health()
 	if denying := slices.Sorted(maps.Keys(a.denials)); len(denying) > 0 && len(a.up) == 0 {

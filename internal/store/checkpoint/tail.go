@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdout/internal/logpos"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/store/mvcc"
 )
 
@@ -11,6 +12,7 @@ import (
 // The tail stays for as long as they are the same, or a second crash would lose all since that flush.
 
 // tailEnds lists where the runs of the tail end, as far as a checkpoint leads and the store followed the partitions that it does now.
+// It syncs the tail, since the process that wrote it may have crashed first, and flushes are about to rely on it.
 func (s *Set) tailEnds() (ends []logpos.Position) {
 	all, flushed := s.List(), s.db.FlushedIndex()
 	if len(all) == 0 {
@@ -25,7 +27,8 @@ func (s *Set) tailEnds() (ends []logpos.Position) {
 			break
 		}
 		runs, _ := readRuns(file, next.last.Index)
-		if _ = file.Close(); next.followed != s.db.Partitions().Followed() || len(runs) == 0 || runs[len(runs)-1].last != next.last {
+		err = file.SyncData()
+		if _ = file.Close(); err != nil || next.followed != s.db.Partitions().Followed() || len(runs) == 0 || runs[len(runs)-1].last != next.last {
 			break
 		}
 		for _, run := range runs {
@@ -33,6 +36,9 @@ func (s *Set) tailEnds() (ends []logpos.Position) {
 				ends = append(ends, run.last.Position)
 			}
 		}
+	}
+	if len(ends) > 0 && datadir.SyncDirOn(s.files, s.dir) != nil {
+		return nil
 	}
 	return ends
 }

@@ -30,9 +30,10 @@ import (
 
 type noRedoLog struct{}
 
-func (noRedoLog) Append([]*mvcc.Segment) error { return nil }
-func (noRedoLog) IsOutOfSpace() bool           { return false }
-func (noRedoLog) CloseFile()                   {}
+func (noRedoLog) Append([]*mvcc.Segment) error              { return nil }
+func (noRedoLog) IsOutOfSpace() bool                        { return false }
+func (noRedoLog) CloseFiles()                               {}
+func (noRedoLog) Sync(<-chan time.Time, func() error) error { return nil }
 
 // openInUse opens a database as the one that follows the log, which alone is converted.
 func openInUse(t *testing.T, files vfs.FS) *DB {

@@ -10,12 +10,14 @@ import (
 
 // A RedoLog is given each segment before the write-back lists are. Only one goroutine calls it at a time.
 type RedoLog interface {
-	// Append makes some consecutive segments durable if it can. An error stops the store.
+	// Append writes some consecutive segments if it can. An error stops the store.
 	Append([]*mvcc.Segment) error
+	// Sync makes durable what was appended before the call, if it can. While it waits it calls meanwhile at each tick, and that may append more.
+	Sync(ticks <-chan time.Time, meanwhile func() error) error
 	// IsOutOfSpace reports whether the redo log's room is needed for other things.
 	IsOutOfSpace() bool
-	// CloseFile closes the open file, so that it can be deleted.
-	CloseFile()
+	// CloseFiles closes the open files, so that they can be deleted. It gives up what has not been synced.
+	CloseFiles()
 }
 
 // AttachedRedoLog returns what the database was opened with, or nil.
@@ -25,7 +27,7 @@ func (d *DB) AttachedRedoLog() RedoLog { return d.redo }
 // the redo log does. By a clock that stood still no segment would come due, and writes would stop for as long.
 func (d *DB) bufferTime() time.Duration { return time.Since(d.openedAt) }
 
-// logSegments gives the redo log each segment when its time has come, and then lets the writer have it.
+// logSegments gives the redo log each segment when its time has come, and lets the writer have it once it is synced.
 //
 // All segments that are due share one sync, so slow syncs do not add up. An entry may wait for the sync under way and
 // then for its own, and it is due that much sooner. The redo log thus trails by half of KeepVersions, or else by two syncs.
@@ -34,19 +36,26 @@ func (d *DB) logSegments(ctx context.Context) {
 	ticker := sched.NewTicker(writerTick)
 	defer ticker.Stop()
 	var lastSync time.Duration
-	for ctx.Err() == nil && d.Quarantined() == nil {
-		if d.redo != nil && (d.diskFull.Load() || d.redo.IsOutOfSpace()) {
-			d.redo.CloseFile() // so that its room can be had
+	appendDue := func() error {
+		if d.diskFull.Load() {
+			return nil
 		}
-		if !d.diskFull.Load() {
-			now := d.bufferTime()
-			logged, err := d.logDue(now, d.Tuning.KeepVersions/2-2*lastSync, false)
-			if d.Check(err) != nil {
+		return d.appendDue(d.bufferTime(), d.Tuning.KeepVersions/2-2*lastSync, false)
+	}
+	for ctx.Err() == nil && d.Quarantined() == nil {
+		began := d.bufferTime()
+		if d.Check(appendDue()) != nil {
+			return
+		}
+		if d.appended > d.logged.Load() {
+			if d.Check(d.syncAppended(ticker.C, appendDue)) != nil {
 				return
-			} else if logged {
-				lastSync = d.bufferTime() - now
-				continue
 			}
+			lastSync = d.bufferTime() - began
+			continue
+		}
+		if d.redo != nil && (d.diskFull.Load() || d.redo.IsOutOfSpace()) {
+			d.redo.CloseFiles() // so that their room can be had
 		}
 		select {
 		case <-ticker.C:
@@ -57,21 +66,33 @@ func (d *DB) logSegments(ctx context.Context) {
 	}
 }
 
-// logDue takes the arguments of mvcc.Buffer.Seal.
-func (d *DB) logDue(now, trail time.Duration, everything bool) (logged bool, err error) {
+// appendDue takes the arguments of mvcc.Buffer.Seal.
+func (d *DB) appendDue(now, trail time.Duration, everything bool) error {
 	var due []*mvcc.Segment
 	for seg := d.buffer.Seal(now, trail, everything); seg != nil; seg = d.buffer.Seal(now, trail, everything) {
 		due = append(due, seg)
 	}
 	if len(due) == 0 {
-		return false, nil
+		return nil
 	}
 	if d.redo != nil {
 		if err := d.redo.Append(due); err != nil {
-			return false, err
+			return err
 		}
 	}
-	d.logged.Store(uint64(due[len(due)-1].Last().Index))
+	d.appended = uint64(due[len(due)-1].Last().Index)
+	return nil
+}
+
+// syncAppended takes the arguments of RedoLog.Sync.
+func (d *DB) syncAppended(ticks <-chan time.Time, meanwhile func() error) error {
+	through := d.appended
+	if d.redo != nil {
+		if err := d.redo.Sync(ticks, meanwhile); err != nil {
+			return err
+		}
+	}
+	d.logged.Store(through)
 	Signal(d.segmentLogged)
-	return true, nil
+	return nil
 }
