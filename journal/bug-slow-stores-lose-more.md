@@ -43,7 +43,7 @@ The store now [keeps that tail](../internal/store/checkpoint/tail.go) for as lon
 We did not build the simpler way, which is to accept a flush within a run. An earlier binary takes such a run for one of a history that was given up.
 
 **What the bound leaves out.** A store that is short of space does not hold the leader back. Only deletions run then, and they must, although the redo log may have been given up for its room.
-Nor does the bound hold for a slow store [if the copy that kept up is lost](bug-slow-copy-loses-more.md).
+Nor did the bound hold for a slow store [if the copy that kept up was lost](bug-slow-copy-loses-more.md).
 
 **Tests.** `TestSlowSyncsOfTheRedoLogDoNotAddUp`, `TestAStoreReportsNothingPastAGapInItsRedoLogAndClosesItSoon`, `TestAStoreThatCrashesAgainWhileItReplaysKeepsWhatItHadLogged`, `TestWritesWaitBeforeTheRedoLogsLackThreeSecondsOfThem`, `TestANewLeaderCountsTheAgeOfTheWritesThatItInherits` and `TestEachPartitionIsLoggedAsFarAsTheBestVoterHasIt`.
 
