@@ -31,9 +31,14 @@ const (
 )
 
 // BeginImporting makes the cluster an importing one, unless the executor continues an entry.
-func (x *Executor) BeginImporting() {
+//
+// Two imports can state the same times, so only its number tells a cursor from the other cluster's. The numbers
+// therefore begin after a random whole million. They stay below 1<<42, and so take six bytes as varints.
+func (x *Executor) BeginImporting(random uint64) {
 	if x.now == 0 {
 		x.importing, x.expiryPaused = true, true
+		x.postingBase = (1 + random%4_000_000) * 1_000_000
+		x.lastPosting.Number, x.ledger.entryStart.Number = x.postingBase, x.postingBase
 	}
 }
 

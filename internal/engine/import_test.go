@@ -8,7 +8,6 @@ import (
 
 	"holdout/internal/engine/command"
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 )
 
 // Times of day, in Unix milliseconds. The cluster's is 15 January 2027.
@@ -17,11 +16,13 @@ const (
 	oneDay       = 24 * 60 * 60 * 1000
 )
 
-func newImportingWorld(t *testing.T) *world {
+func newImportingWorld(t *testing.T) *world { return newImportingWorldOf(t, 7) }
+
+func newImportingWorldOf(t *testing.T, random uint64) *world {
 	w := newWorld(t)
 	w.last = Entry{}
 	w.failOverIn(format.Sixth)
-	w.x.BeginImporting()
+	w.x.BeginImporting(random)
 	w.commit()
 	return w
 }
@@ -75,7 +76,7 @@ func TestOnlyAnImportWritesMoneyUntilExpiryIsResumed(t *testing.T) {
 			w.x.ResumeExpiry()
 			w.sweep()
 			w.failOverIn(format.Sixth)
-			w.x.BeginImporting() // as a cluster file goes on saying
+			w.x.BeginImporting(8) // as a cluster file goes on saying
 			w.expect("TRANSFER t a b 1", "96")
 			w.expectUndone(parseLine(t, resendAt(noonOfMarch1, "TRANSFER old a b 1")), "ERR", "not importing")
 			w.expectUndone(parseLine(t, "IMPORT ACCOUNT 0 c"), "ERR", "not importing")
@@ -216,14 +217,17 @@ func TestOnlyAWriterImportsAndNeverFromAScript(t *testing.T) {
 }
 
 func TestACursorOfOneImportIsNotThatOfAnother(t *testing.T) {
-	cursorOf := func(history string) string {
-		w := newImportingWorld(t)
+	cursorOf := func(random uint64, history string) string {
+		w := newImportingWorldOf(t, random)
+		w.failOverIn(format.Sixth)
+		w.x.BeginImporting(0) // a later leader changes nothing
 		w.expectCode("", resendAt(noonOfMarch1, history))
+		if last := w.last.Times; last.Postings != last.PostingBase+2 || last.PostingTime != noonOfMarch1 {
+			t.Errorf("two postings after the number %d end with %v", last.PostingBase, last.LastPosting())
+		}
 		return w.last.LastPosting().String()
 	}
-	var seen error
-	if first := cursorOf("OPEN a 0;OPEN b 0"); first == cursorOf("OPEN b 0;OPEN a 0") {
-		seen = fmt.Errorf("two clusters have other postings at the cursor %s", first)
+	if first := cursorOf(1, "OPEN a 0;OPEN b 0"); first == cursorOf(2, "OPEN b 0;OPEN a 0") {
+		t.Errorf("two clusters have other postings at the cursor %s", first)
 	}
-	known.Bug(t, "second-import-repeats-a-cursor", "other postings at the cursor", seen)
 }

@@ -189,7 +189,7 @@ func (x *Executor) raisePostingFloor() {
 	closed := int64(max(x.lastPosting.Time, x.postingFloor))
 	wanted := x.now.OfDay(x.skew).Millis() - floorMargin.Milliseconds()
 	x.postingFloor = uint64(max(closed, min(wanted, closed+floorSpeed*passed)))
-	if x.importing || x.lastPosting.Number == 0 || x.postingFloor == x.lastPosting.Time {
+	if x.importing || x.lastPosting.Time == 0 || x.postingFloor == x.lastPosting.Time {
 		x.postingFloor = 0
 	}
 }

@@ -199,7 +199,7 @@ func describeBackup(out io.Writer, b *backupfile.Backup, verdict string) {
   money     %v available and %v held
 `, b.Dir, verdict, b.ID, b.Cluster, b.At.Index, time.Unix(0, int64(b.At.Time.OfDay(b.At.Skew))).UTC().Format(time.RFC3339), b.At.Writes,
 		t.Accounts, t.OpenHolds, ids, t.Keys, float64(b.Bytes())/(1<<20), &t.Available, &t.Held)
-	if b.At.Postings > 0 {
+	if b.At.Postings > b.At.PostingBase {
 		fmt.Fprintf(out, "  postings  %d, up to the cursor %d-%d\n", t.Postings, b.At.PostingTime, b.At.Postings)
 	}
 	warnOfLack(out, b.MayLackWrites)

@@ -32,7 +32,7 @@ type Times struct {
 
 	// HoldLag is how far the clock of the holds is behind Time. It never falls. See Executor.SetHoldClock.
 	HoldLag time.Duration `json:"hold_lag,omitempty"`
-	// Postings counts those made so far, and PostingTime is the time in the cursor of the last one.
+	// Postings is the number of the last one, and PostingTime is the time in its cursor. Before the first they are PostingBase and zero.
 	Postings    uint64 `json:"postings,omitempty"`
 	PostingTime uint64 `json:"posting_time,omitempty"`
 	// PostingFloor is the least time for later postings, or zero while that is PostingTime. See ClosedUntil.
@@ -50,6 +50,8 @@ type Times struct {
 
 	// Importing holds from the first entry of a cluster that was made so, until an operator resumes expiry. See the engine's import.go.
 	Importing bool `json:"importing,omitempty"`
+	// PostingBase is the number before that of the cluster's first posting. It is zero unless the cluster was made for an import.
+	PostingBase uint64 `json:"posting_base,omitempty"`
 
 	// WaitlistSlots and WaitlistIncomplete were written by release 1.3.0. They are decoded and encoded, and no executor reads or sets them.
 	WaitlistSlots      uint64 `json:"waitlist_slots,omitempty"`
@@ -75,6 +77,7 @@ func (t *Times) fields(f *codec.Fields) {
 	codec.IntField(f, 16, &t.PostingLag)
 	codec.UintField(f, 17, &t.FirstInFifth)
 	codec.BoolField(f, 18, &t.Importing)
+	codec.UintField(f, 19, &t.PostingBase)
 }
 
 // skewFollows stands in the place of an Uptime, which is never negative.
@@ -100,7 +103,7 @@ func ReadTimes(r *codec.Reader) Times {
 	return t
 }
 
-// LastPosting is the cursor of the latest posting. It is zero if there is none.
+// LastPosting is the cursor of the latest posting. Its Time is zero if there is none.
 func (t Times) LastPosting() posting.Cursor {
 	return posting.Cursor{Time: t.PostingTime, Number: t.Postings}
 }

@@ -79,7 +79,7 @@ func (s *summaryReader) Reply() []byte {
 	number("radix-tree-nodes", 0)
 	cursor("last-generated-id", head)
 	cursor("max-deleted-entry-id", posting.Cursor{}) // in Redis too, trimming leaves it alone
-	number("entries-added", head.Number)
+	number("entries-added", head.Number-min(head.Number, s.times.PostingBase))
 	cursor("recorded-first-entry-id", s.oldest.last)
 	number("groups", 0)
 	entry("first-entry", &s.oldest)
@@ -102,8 +102,12 @@ func (s *summaryReader) bounds() []byte {
 	if s.oldest.bookmark != nil {
 		closedUntil = s.oldest.bookmark.ClosedUntil
 	}
-	b := s.oldest.version.AppendMap(nil, 3)
-	for _, text := range []string{"newest", newest.String(), "closed_until", strconv.FormatUint(closedUntil, 10), "gap_end", gapEnd.String()} {
+	pairs := []string{"newest", newest.String(), "closed_until", strconv.FormatUint(closedUntil, 10), "gap_end", gapEnd.String()}
+	if base := s.times.PostingBase; base != 0 {
+		pairs = append(pairs, "numbers_after", strconv.FormatUint(base, 10))
+	}
+	b := s.oldest.version.AppendMap(nil, len(pairs)/2)
+	for _, text := range pairs {
 		b = resp.AppendBulk(b, text)
 	}
 	return b

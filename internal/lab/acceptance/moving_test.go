@@ -116,3 +116,66 @@ func TestALedgerMovesInAndOutAndInAgain(t *testing.T) {
 	}
 	mustRun(t, "audit", "--dir", d.Dir, "--work", file("audit"))
 }
+
+func TestAReaderOfOneImportGetsFORKEDFromTheNextWhoseBooksAreWhole(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	file := func(name string) string { return filepath.Join(dir, name) }
+	must(t, os.WriteFile(file("opening.csv"), []byte(firstExample(t, "docs/moving.md", "csv")), 0o600))
+	importAll := func(d *demotest.Demo) (first, last string) {
+		d.MustRun("import", file("opening.csv"), "--at", "2026-01-01", "--dir", d.Dir)
+		all, err := d.Client("nyc").XRange(t.Context(), "postings", "-", "+").Result()
+		if must(t, err); len(all) != 4 {
+			t.Fatalf("the import made %v", all)
+		}
+		return all[0].ID, all[3].ID
+	}
+	rehearsal := demotest.Start(t, "--no-delay", "--stores=1", "--import")
+	oldFirst, oldLast := importAll(rehearsal)
+	rehearsal.Stop(syscall.SIGTERM)
+
+	location, key := t.TempDir(), file("backup.key")
+	d := demotest.Start(t, "--no-delay", "--stores=1", "--import", "--backup-to", location, "--recipient", strings.TrimSpace(mustRun(t, "backup", "keygen", key)))
+	archive := func(args ...string) []string {
+		return append(args, "--quiet", "--repository", location, "--identity", key)
+	}
+	mustRun(t, "backup", "--dir", d.Dir)
+	empty := strings.TrimSpace(mustRun(t, "seal", "--quiet", "--dir", d.Dir))
+	mustRun(t, archive("seal", "--check", empty)...)
+	first, last := importAll(d)
+	client := d.Client("nyc")
+	for _, cursor := range []string{oldFirst, oldLast} {
+		expectError(t, client, "XREAD STREAMS postings "+cursor, "FORKED")
+		expectError(t, client, "ACCOUNT alice AT "+cursor, "FORKED")
+	}
+
+	// Nothing takes the numbers before the first for postings that have lapsed.
+	if info, err := client.XInfoStream(t.Context(), "postings").Result(); err != nil || info.Length != 4 || info.EntriesAdded != 4 {
+		t.Errorf("XINFO STREAM gives %+v, %v", info, err)
+	}
+	for _, command := range [][]any{{"XRANGE", "postings", "1", "+"}, {"XREVRANGE", "postings", "+", "-"}} {
+		if all, err := client.Do(t.Context(), command...).Slice(); err != nil || len(all) != 4 {
+			t.Errorf("%s gives %v, %v", command, all, err)
+		}
+	}
+	expectError(t, client, "ACCOUNT alice AT 1000000000000", "NOACCOUNT")
+	if said := mustRun(t, "audit", "--dir", d.Dir, "--work", file("audit")); !strings.Contains(said, "Replayed 4 postings") || strings.Contains(said, "older than") {
+		t.Errorf("the audit says:\n%s", said)
+	}
+	sealed := strings.TrimSpace(mustRun(t, "seal", "--quiet", "--dir", d.Dir))
+	if want := sealOfFeed(t, client); sealed != want {
+		t.Errorf("the seal is %s, want %s", sealed, want)
+	}
+	mustRun(t, "backup", "--dir", d.Dir)
+	mustRun(t, archive("seal", "--check", sealed)...)
+	mustRun(t, "export", "postings", file("live.csv"), "--from", "2025-01-01", "--dir", d.Dir)
+	mustRun(t, archive("export", "postings", file("archived.csv"), "--from", "2025-01-01")...)
+	live, _ := os.ReadFile(file("live.csv"))
+	if archived, err := os.ReadFile(file("archived.csv")); string(archived) != string(live) || strings.Count(string(live), "\n") != 5 {
+		t.Errorf("the repository gives (%v)\n%s\nand the cluster gave\n%s", err, archived, live)
+	}
+	number := func(cursor string) string { return cursor[strings.Index(cursor, "-")+1:] }
+	if said := mustRun(t, "backup", "verify", location, "--identity", key); !strings.Contains(said, number(first)+" to "+number(last)) || strings.Contains(said, "HOLE") {
+		t.Errorf("verify says:\n%s", said)
+	}
+}

@@ -9,19 +9,27 @@ import (
 	"holdout/internal/wire"
 )
 
-// partitionsUpTo gives the partitions that have had any of the postings up to a number.
-func partitionsUpTo(last uint64) (set cluster.PartitionSet) {
-	for stripe := range min(last/stored.StripePostings+1, cluster.Partitions) {
-		set.Add(cluster.PartitionOfPosting(stripe * stored.StripePostings))
+// partitionsOf gives the partitions that have had any of the postings from one number up to another.
+func partitionsOf(first, last uint64) (set cluster.PartitionSet) {
+	for stripe := range min((last-stored.StripeStart(first))/stored.StripePostings+1, cluster.Partitions) {
+		set.Add(cluster.PartitionOfPosting(first + stripe*stored.StripePostings))
 	}
 	return set
+}
+
+// firstNumber is that of the cluster's first posting, whether or not that has been made, or is still kept.
+func (s *search) firstNumber() uint64 { return s.times().PostingBase + 1 }
+
+// wasMade reports whether this history has had a posting with a number.
+func (s *search) wasMade(number uint64) bool {
+	return s.firstNumber() <= number && number <= s.times().Postings
 }
 
 // load finds out about some postings, in one step. It leaves out what is known already, and so may take no step.
 func (s *search) load(numbers ...uint64) error {
 	numbers = slices.DeleteFunc(numbers, func(number uint64) bool {
 		_, known := s.probed[number]
-		return known || number == 0 || number > highestNumber || s.at != nil && number > s.times().Postings
+		return known || number == 0 || number > highestNumber || s.at != nil && !s.wasMade(number)
 	})
 	if len(numbers) == 0 && s.at != nil {
 		return nil
@@ -44,7 +52,7 @@ func (s *search) load(numbers ...uint64) error {
 // timeOf gives the time of a posting, if that posting or the next one has been loaded and is kept, or if it is the last.
 func (s *search) timeOf(number uint64) (time uint64, known bool) {
 	switch {
-	case number == 0:
+	case number < s.firstNumber():
 		return 0, false
 	case number == s.times().Postings:
 		return s.times().PostingTime, true
@@ -107,7 +115,7 @@ func (s *search) givenUp() bool {
 	if known && s.query.Inclusive && s.probed[n] == nil && s.bound.Time < time {
 		return false // it may be one past a cursor that is too old to tell, and then its reader has missed posting n
 	}
-	return known || n > t.Postings // otherwise it is too old to tell, and its successor is not kept
+	return known || !s.wasMade(n) // otherwise it is too old to tell, and its successor is not kept
 }
 
 // mayBeOfAnotherHistory reports whether the bound has the form of a cursor. It does not matter whether or where
@@ -212,7 +220,7 @@ func (s *search) backward() (*wire.PostingPage, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case end == 1:
+	case end == s.firstNumber():
 		return new(wire.PostingPage), nil
 	case s.probed[end-1] == nil:
 		return s.explainGap(end-1, wire.PageOK)

@@ -36,7 +36,7 @@ func (s *search) pastAccount() (*wire.PostingPage, []byte, error) {
 		return &wire.PostingPage{Status: wire.PageNoAccount}, nil, err
 	}
 	account, lastPosting := schema.AccountOf(s.query.Account, record)
-	if account.Terms.Predates && at.end == 1 {
+	if account.Terms.Predates && at.end == s.firstNumber() {
 		return &wire.PostingPage{Status: wire.PageTrimmed}, nil, nil
 	}
 	account.Balances, refusal, err = s.balancesAt(at, account.Balances, lastPosting)
@@ -121,7 +121,7 @@ func (s *search) placeMoment() (at place, refusal *wire.PostingPage, err error) 
 	if g, inGap := s.gaps().Find(first - 1); inGap {
 		time, known = g.Last.Time, true
 	}
-	if err == nil && first > 1 && (!known || time >= s.bound.Time) {
+	if err == nil && first > s.firstNumber() && (!known || time >= s.bound.Time) {
 		refusal, err = s.explainGap(first, wire.PageTrimmed)
 	}
 	return place{first, first}, refusal, err
@@ -136,7 +136,7 @@ func (s *search) placeCursor() (at place, refusal *wire.PostingPage, err error) 
 	switch g, inGap := s.gaps().Find(number); {
 	case inGap:
 		refusal = gapPage(g)
-	case number > s.times().Postings || known && !s.isCursor(number):
+	case !s.wasMade(number) || known && !s.isCursor(number):
 		refusal = &wire.PostingPage{Status: wire.PageForked}
 	case !known:
 		refusal, err = s.explainGap(number+1, wire.PageTrimmed)

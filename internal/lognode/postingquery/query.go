@@ -155,11 +155,11 @@ func decode(span wire.PostingSpan, visit func(*posting.Posting)) error {
 // seek gives the number of the first kept posting whose time is not before a given one, or else that of the next posting to be made.
 func (s *search) seek(time uint64) (uint64, error) {
 	number := s.times().Postings + 1
-	if number == 1 || time > s.times().PostingTime {
+	if number == s.firstNumber() || time > s.times().PostingTime {
 		return number, nil
 	}
 	var steps []*wire.PostingStep
-	for _, share := range s.stores.Divide(partitionsUpTo(s.times().Postings)) {
+	for _, share := range s.stores.Divide(partitionsOf(s.firstNumber(), s.times().Postings)) {
 		steps = append(steps, &wire.PostingStep{Kind: wire.StepSeek, Partitions: share, Time: time})
 	}
 	answers, err := s.ask(steps...)

@@ -366,3 +366,26 @@ func TestAReaderThatGoesOnFromOnePastItsCursorIsToldOfEachLapsedPosting(t *testi
 		}
 	}
 }
+
+func TestPostingsThatBeginAfterABaseAreWholeAndNoLowerNumberIsTheirs(t *testing.T) {
+	const base = 3*stored.StripePostings - 20
+	s := newSite(1, base+1, 0)
+	s.Times.PostingBase, s.Times.PostingTime = base, 0
+	for _, entries := range []int{0, 10} {
+		s.grow(entries)
+		s.disputed = only(cluster.PartitionOfPosting(1)) // which has none of them
+		for _, q := range []wire.PostingQuery{{}, {Time: 1}, {Number: base}, {Time: math.MaxInt64, Number: math.MaxUint64, Backward: true}} {
+			if q.Limit = 1000; q.Number != base {
+				q.Inclusive = true
+			}
+			if got, status := s.query(t, q); status != wire.PageOK || len(got) != len(s.All) {
+				t.Errorf("%+v has the status %d, and %d of %d postings", q, status, len(got), len(s.All))
+			}
+		}
+	}
+	for _, number := range []uint64{base - 5, base, 2 * base} {
+		if _, status := s.query(t, after(posting.Cursor{Time: s.All[0].Time, Number: number})); status != wire.PageForked {
+			t.Errorf("a cursor with the number %d has the status %d", number, status)
+		}
+	}
+}

@@ -12,7 +12,7 @@ func TestAPaymentAfterAnImportWaitsForTheHoldsThatCameOverdue(t *testing.T) {
 	for _, newLeader := range []bool{false, true} {
 		r := newRig(t)
 		r.active = format.Sixth
-		r.seq.executor.BeginImporting()
+		r.seq.executor.BeginImporting(7)
 		s := r.register()
 		s.do("IMPORT ACCOUNT 0 alice USD 0 100", "IMPORT ACCOUNT 0 bob USD")
 		s.pass(time.Second)

@@ -57,7 +57,7 @@ func FromRepository(ctx context.Context, o Options, from, until time.Time) (summ
 		if err != nil {
 			return Summary{}, err
 		}
-		state.Next, state.Earlier = first, first == 1 && !from.IsZero() && uint64(from.UnixMilli()) < archive.FirstTime()
+		state.Next, state.Earlier = first, first == archive.Base+1 && !from.IsZero() && uint64(from.UnixMilli()) < archive.FirstTime()
 		if state.Last, err = archive.Cursor(ctx, last); err != nil {
 			return Summary{}, err
 		} else if err := out.reset(cause); err != nil {

@@ -159,6 +159,7 @@ type Bounds struct {
 	Newest      posting.Cursor // zero if no posting is kept
 	ClosedUntil time.Time      // no later posting has an earlier time
 	GapEnd      posting.Cursor // the last posting of the last gap among those that are kept, or zero
+	Base        uint64         // the number before that of the cluster's very first posting
 }
 
 var askBounds = []any{"XINFO", "BOUNDS", "postings"}
@@ -181,7 +182,10 @@ func parseBounds(reply any) (_ Bounds, err error) {
 		}
 		return parsed
 	}
-	bounds := Bounds{cursor("newest"), TimeOf(cursor("closed_until")), cursor("gap_end")}
+	bounds := Bounds{Newest: cursor("newest"), ClosedUntil: TimeOf(cursor("closed_until")), GapEnd: cursor("gap_end")}
+	if base, imported := fields["numbers_after"]; imported && err == nil {
+		bounds.Base, err = strconv.ParseUint(base, 10, 64)
+	}
 	return bounds, err
 }
 
@@ -201,6 +205,7 @@ type Span struct {
 	Last posting.Cursor
 
 	GapEnd posting.Cursor // see Bounds; it is no bound that XRANGE takes
+	Base   uint64         // see Bounds
 	// BeforeFirst says that the period begins before the cluster's very first posting. A cluster that was upgraded has no postings of its earlier payments.
 	BeforeFirst bool
 	NoneYet     bool // the cluster had made no posting at all
@@ -208,6 +213,9 @@ type Span struct {
 
 // FromOldest is a span that begins with the oldest posting that is kept. It is empty until it is given its Last.
 func FromOldest() Span { return Span{From: fromOldest} }
+
+// IsVeryFirst reports whether the cluster has made no posting before one.
+func (s Span) IsVeryFirst(c posting.Cursor) bool { return c.Number == s.Base+1 }
 
 // Left is the number of postings in the span.
 func (s Span) Left() uint64 { return max(s.Last.Number+1, s.Next) - s.Next }
@@ -242,7 +250,7 @@ func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error
 		return Span{}, c.nameEarliest(ctx, err)
 	}
 	// The period ends before every posting that is kept. It is known to be empty only if it begins after one that has lapsed.
-	if last.Number == 0 && !until.IsZero() && (first.Number == 1 || from.IsZero()) {
+	if last.Number == 0 && !until.IsZero() && (first.Number == bounds.Base+1 || from.IsZero()) {
 		err := fmt.Errorf("no posting from before %s is kept, so nothing is known of that time", until.UTC().Format(time.RFC3339Nano))
 		if first.Number != 0 {
 			err = fmt.Errorf("%w. The earliest moment that can be had is %s", err, TimeOf(first).Add(time.Millisecond).Format(time.RFC3339Nano))
@@ -254,8 +262,8 @@ func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error
 	if first.Number == 0 || first.Number > last.Number && !followsLapsed {
 		span = Span{From: fromOldest, Last: last, GapEnd: bounds.GapEnd}.Rest()
 	}
-	span.NoneYet = bounds.ClosedUntil.UnixMilli() == 0
-	span.BeforeFirst = !from.IsZero() && (span.NoneYet || first.Number == 1 && from.Before(TimeOf(first)))
+	span.Base, span.NoneYet = bounds.Base, bounds.ClosedUntil.UnixMilli() == 0
+	span.BeforeFirst = !from.IsZero() && (span.NoneYet || span.IsVeryFirst(first) && from.Before(TimeOf(first)))
 	return span, nil
 }
 
@@ -277,15 +285,16 @@ func (c *Client) nameEarliest(ctx context.Context, cause error) error {
 
 // Following gives the postings after a cursor, up to the newest. It fails unless that cursor is zero or a posting's, and the next posting is kept.
 func (c *Client) Following(ctx context.Context, after posting.Cursor) (Span, error) {
-	span := Span{From: "(" + after.String(), Next: after.Number + 1, Last: after}
-	if after.Number == 0 {
-		span.From = boundAt(time.Time{})
-	}
-	newest, err := c.Newest(ctx)
+	bounds, err := c.Bounds(ctx)
 	if err != nil {
 		return Span{}, err
-	} else if newest.Number > after.Number {
-		span.Last = newest
+	}
+	span := Span{From: "(" + after.String(), Next: after.Number + 1, Last: after, Base: bounds.Base}
+	if after.Number == 0 {
+		span.From, span.Next = boundAt(time.Time{}), bounds.Base+1
+	}
+	if bounds.Newest.Number > after.Number {
+		span.Last = bounds.Newest
 	}
 	_, err = c.one(ctx, "XRANGE", span.From, "+")
 	return span, err

@@ -30,7 +30,7 @@ func (r *Replay) apply(p *ledgerclient.Posting) error {
 	}
 	if p.Cursor.Number <= r.Instant.Number {
 		r.Postings++
-		r.Whole = r.Whole || p.Cursor.Number == 1
+		r.Whole = r.Whole || r.Span.IsVeryFirst(p.Cursor)
 		r.checkPart(p)
 		if err := r.applyToPayment(p); err != nil { // not for later ones, with which the replay must keep up
 			return err

@@ -111,7 +111,7 @@ func (r *Replay) applyToPayment(p *ledgerclient.Posting) (err error) {
 		if err := r.endPayment(); err != nil {
 			return err
 		}
-		whole := r.Payment.Begun || p.Cursor.Number == 1 || p.Part != nil && *p.Part == 1
+		whole := r.Payment.Begun || r.Span.IsVeryFirst(p.Cursor) || p.Part != nil && *p.Part == 1
 		r.Payment = Payment{ID: p.ID, Begun: true, Whole: whole, Parts: p.Part != nil, Refundable: Refundable{First: p.Cursor}}
 	}
 	switch along := route(p.From, p.To); {

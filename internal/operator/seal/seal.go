@@ -128,13 +128,13 @@ func OfRepository(ctx context.Context, r *backuprepo.Repository, o Options) (Sea
 	if err != nil {
 		return Seal{}, err
 	}
-	last := archive.End.Number
+	after, last := cmp.Or(o.After.Cursor.Number, archive.Base), archive.End.Number
 	if o.Check != nil {
 		last, err = o.Check.Cursor.Number, archive.CheckFormat()
 	} else {
 		err = archive.CheckEnd(ctx)
 	}
-	if err = cmp.Or(err, archive.CheckProven(min(o.After.Cursor.Number+1, last))); err != nil {
+	if err = cmp.Or(err, archive.CheckProven(min(after+1, last))); err != nil {
 		return Seal{}, err
 	}
 	if start, err := archive.Cursor(ctx, o.After.Cursor.Number); err != nil {
@@ -143,9 +143,9 @@ func OfRepository(ctx context.Context, r *backuprepo.Repository, o Options) (Sea
 		return Seal{}, fmt.Errorf("%s has no posting with the cursor %v; `holdout backup list` shows which it has", r, o.After.Cursor)
 	}
 	const barStep = 4096 // postings; a step takes a lock and reads the clock
-	c, bar := &chain{Seal: o.After}, workdir.NewBar(o.Progress, "postings", 0, last-o.After.Cursor.Number)
-	err = archive.Read(ctx, o.After.Cursor.Number+1, last, func(p *posting.Posting) error {
-		if c.add(p); (p.Cursor.Number-o.After.Cursor.Number)%barStep == 0 {
+	c, bar := &chain{Seal: o.After}, workdir.NewBar(o.Progress, "postings", 0, last-min(after, last))
+	err = archive.Read(ctx, after+1, last, func(p *posting.Posting) error {
+		if c.add(p); (p.Cursor.Number-after)%barStep == 0 {
 			bar.Add(barStep)
 		}
 		return nil

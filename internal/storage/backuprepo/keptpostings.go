@@ -146,7 +146,7 @@ func (r *Repository) choosePostings(ctx context.Context, c Catalog, k retention,
 			holders[l.ID]++
 			return holders[l.ID] > laterHolders
 		})
-		if !k.keeps(s) && (len(list.Layers) > 0 || m.At.Postings > 0) { // even without layers, it shows how far two histories agree
+		if !k.keeps(s) && (len(list.Layers) > 0 || m.At.Postings > m.At.PostingBase) { // even without layers, it shows how far two histories agree
 			list.Terms = list.Terms.Recent(m.Index)
 			p.fresh[listName(m)] = list
 		}

@@ -24,6 +24,8 @@ type Postings struct {
 	// The repository has the postings after Before, up to and including End, except for the Holes.
 	Before, End posting.Cursor
 	Holes       []Hole // oldest first
+	// Base is the number before that of the cluster's very first posting.
+	Base uint64
 	// Unread is the last posting of the snapshots from before format.Fifth, if those were not read. The rest does not count them.
 	Unread posting.Cursor
 	// Unproven is the last posting that may be of a history that was given up, or zero. All before it are in doubt too.
@@ -170,7 +172,7 @@ func (s *search) readLists(ctx context.Context, snapshots []Snapshot, top Snapsh
 		return outcome{list: m.postingList()}, nil
 	}, func(snapshot Snapshot, o outcome) error {
 		if snapshot == top && o.list != nil {
-			gaps, s.Format, s.newest = o.list.At.Gaps, o.list.At.Format, o.list.history()
+			gaps, s.Format, s.newest, s.Base = o.list.At.Gaps, o.list.At.Format, o.list.history(), o.list.At.PostingBase
 		}
 		return add(o)
 	})
@@ -248,7 +250,7 @@ func (s *search) choose(ctx context.Context) error {
 	j := s.newJudge()
 	slices.SortStableFunc(s.found, func(a, b source) int { return cmp.Compare(b.Last.Number, a.Last.Number) })
 	var covering []source // those that have the number of s.Before
-	for rest := s.found; s.Before.Number > 0; {
+	for rest := s.found; s.Before.Number > s.Base; {
 		for ; len(rest) > 0 && rest[0].Last.Number >= s.Before.Number; rest = rest[1:] {
 			covering = append(covering, rest[0])
 		}

@@ -140,6 +140,8 @@ func (p *Postings) FirstTime() uint64 {
 // Cursor gives that of the posting with a number. It is zero unless the repository has that posting or the next.
 func (p *Postings) Cursor(ctx context.Context, number uint64) (posting.Cursor, error) {
 	switch sources := p.from(number); {
+	case number <= p.Base:
+		return posting.Cursor{}, nil
 	case number == p.End.Number:
 		return p.End, nil
 	case len(sources) == 0 || number < sources[0].Previous.Number:
@@ -257,7 +259,7 @@ func (p *Postings) Period(ctx context.Context, from, until time.Time) (first, la
 		after, err = p.firstAt(ctx, end)
 		last = min(last, after-1)
 	}
-	if err == nil && end != 0 && last == p.Before.Number && (start == 0 || last == 0) {
+	if err == nil && end != 0 && last == p.Before.Number && (start == 0 || last == p.Base) {
 		err = fmt.Errorf("%s has no posting from before %s, so nothing is known of that time", r, timeOf(end))
 	}
 	return first, last, err

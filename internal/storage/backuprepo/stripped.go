@@ -56,7 +56,7 @@ func (m *Manifest) mayHidePostings() bool {
 		return m.At.Postings > 0
 	}
 	before := m.beforeRuns()
-	if _, givenUp := m.At.Gaps.Find(before.Number); m.Terms != nil || before.Number == 0 || givenUp {
+	if _, givenUp := m.At.Gaps.Find(before.Number); m.Terms != nil || before.Time == 0 || givenUp {
 		return false
 	}
 	age := m.Time().Sub(time.UnixMilli(int64(before.Time)))
