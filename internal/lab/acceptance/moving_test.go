@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
+
 	"holdout/internal/lab/demotest"
 	"holdout/internal/operator/admin"
 )
@@ -158,7 +160,9 @@ func TestAReaderOfOneImportGetsFORKEDFromTheNextWhoseBooksAreWhole(t *testing.T)
 			t.Errorf("%s gives %v, %v", command, all, err)
 		}
 	}
-	expectError(t, client, "ACCOUNT alice AT 1000000000000", "NOACCOUNT")
+	if got, err := client.Do(t.Context(), "ACCOUNT", "alice", "AT", 1_000_000_000_000).Result(); err != redis.Nil {
+		t.Errorf("before its opening the account is %v, %v", got, err)
+	}
 	if said := mustRun(t, "audit", "--dir", d.Dir, "--work", file("audit")); !strings.Contains(said, "Replayed 4 postings") || strings.Contains(said, "older than") {
 		t.Errorf("the audit says:\n%s", said)
 	}
