@@ -38,6 +38,7 @@ func TestEveryReceiptOfASweepTellsWhatEachALLMoved(t *testing.T) {
 			w.wait(testRetention / 2)
 			w.sweep()
 			expectReceipt(w.do(c), 1)
+			w.x.ResumeExpiry()
 			w.wait(testRetention)
 			if w.sweep(); w.stored["fsweep"].Value != nil {
 				t.Errorf("%d amounts outlast their id", alls)

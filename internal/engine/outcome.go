@@ -25,6 +25,8 @@ func (m *machine) repeat(d *schema.Decision, arguments schema.Fingerprint, accou
 		return replyIDConflict
 	case d.State.Refused():
 		return refusalOf(d, accounts)
+	case m.mayHaveBeenUsedAnew(d):
+		return replyOldID
 	}
 	return m.success(d, true)
 }

@@ -59,7 +59,9 @@ func (x *Executor) LowerPostingRetention(setting time.Duration) {
 
 // AddUptime counts a further stretch in which the cluster was writable.
 func (x *Executor) AddUptime(d time.Duration) {
-	x.uptime += Uptime(max(d, 0))
+	if x.uptime += Uptime(max(d, 0)); x.expiryPaused && x.firstFork != 0 {
+		return // a write that is yet to be sent again may name any id or posting that was kept
+	}
 	x.horizon = max(x.horizon, x.uptime-Uptime(x.retention))
 	x.postingHorizon = max(x.postingHorizon, x.uptime-Uptime(x.retentionOf(true)))
 }

@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/process"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store/db"
@@ -27,7 +28,9 @@ func Restore(ctx context.Context, config process.Config, from backupfile.Source)
 		return err
 	}
 	at := b.At
-	at.Times = at.Restored()
+	if at.Times = at.Restored(); config.Layout.Current().Format < format.Sixth {
+		at.ForkedAt = 0
+	}
 	return Build(ctx, config, at, func(visit backupfile.Visitor) error {
 		return from.Records(ctx, config.Layout.Current().PartitionsOf(config.Self), visit)
 	})

@@ -20,7 +20,7 @@ type Times struct {
 	// The rest is zero before format.Third.
 
 	IDRetention time.Duration `json:"id_retention,omitempty"` // the one in force
-	IDWindow    time.Duration `json:"id_window,omitempty"`    // how far back ids are remembered; after a raise it grows to IDRetention
+	IDWindow    time.Duration `json:"id_window,omitempty"`    // how far back ids are remembered; after a raise it grows to IDRetention, and after a fork beyond
 	// ExpiryPaused keeps every hold open, from a restore or a forced recovery until an operator ends that.
 	ExpiryPaused bool   `json:"expiry_paused,omitempty"`
 	Era          uint64 `json:"era,omitempty"` // see Executor.EnterEra
@@ -30,6 +30,8 @@ type Times struct {
 	FirstFork uint64 `json:"first_fork,omitempty"`
 	LastFork  uint64 `json:"last_fork,omitempty"`
 
+	// ForkedAt is the Time from which a fork has given up writes, for as long as expiry stays paused. It is zero before format.Sixth.
+	ForkedAt Time `json:"forked_at,omitempty"`
 	// HoldLag is how far the clock of the holds is behind Time. It never falls. See Executor.SetHoldClock.
 	HoldLag time.Duration `json:"hold_lag,omitempty"`
 	// Postings is the number of the last one, and PostingTime is the time in its cursor. Before the first they are PostingBase and zero.
@@ -78,6 +80,7 @@ func (t *Times) fields(f *codec.Fields) {
 	codec.UintField(f, 17, &t.FirstInFifth)
 	codec.BoolField(f, 18, &t.Importing)
 	codec.UintField(f, 19, &t.PostingBase)
+	codec.IntField(f, 20, &t.ForkedAt)
 }
 
 // skewFollows stands in the place of an Uptime, which is never negative.
@@ -122,7 +125,7 @@ func (t Times) IDsKeptFor() time.Duration {
 	if t.Horizon() == 0 {
 		return t.IDRetention
 	}
-	return t.IDWindow
+	return min(t.IDWindow, t.IDRetention) // it is wider while expiry is paused, but that can end at any moment
 }
 
 // ClosedUntil is the least time that any later posting can have, in Unix milliseconds.
@@ -139,7 +142,7 @@ func (t Times) JoinedWith(earlier Times) Times {
 
 // Restored gives the times at which a new cluster starts from a backup that has these.
 func (t Times) Restored() Times {
-	t.ExpiryPaused, t.Era = true, 0
+	t.ExpiryPaused, t.Era, t.ForkedAt = true, 0, cmp.Or(t.ForkedAt, t.Time)
 	t.FirstFork, t.LastFork = ForksAfter(t.FirstFork, t.Postings)
 	return t
 }

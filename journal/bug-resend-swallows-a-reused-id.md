@@ -1,0 +1,24 @@
+# RESEND took a lost payment for a repeat of an older one with its id
+
+**Who found it.** An independent model testing the books over long times.
+
+**How it showed.** A standing order used the id `rent` again after it had been forgotten, which the manual allows. A forced recovery lost the second payment. Its RESEND answered an array and moved nothing, so the landlord had 100 of 200.
+
+**Cause.** Going back had revived the first payment's id. The two commands are the same bytes, so the cluster cannot tell which one a client is sending. It assumed the first.
+
+**Fix.** It no longer guesses. The log keeps the time of the fork, `Times.ForkedAt`, until expiry is resumed. The lost history cannot have aged by more than the log's time has moved since.
+A RESEND that repeats an id from before the fork gets ERR if that much could have made the id lapse. The client compares LOOKUP's `time` with its own first attempt, and then leaves the write out or gives it a new id. A plain retry is answered as before.
+
+| option | why it lost |
+|---|---|
+| compare the posting's time with the present | Our first try. It needs no field, but a TRANSFER's record leaves its time to the posting, so the commonest payment passed |
+| refuse any id in the older half of its retention. Not built | It misses a loss of over half the retention, as in the tester's script |
+| refuse every repeat under RESEND. Not built | The runbook has clients resend more than was lost, so every recovery would need lookups |
+
+An id from after the fork is never refused. Its time is that of its first RESEND, so the client would have taken it for another's, and paid twice.
+
+**Cost.** A field of format 10, during the pause. After a restore of a backup that is older than `id_retention`, each listed write that has survived needs that lookup.
+
+**Test.** `TestARESENDIsNotTakenForARepeatOfAnIDThatItsHistoryHadForgotten`.
+
+Index: the books | a RESEND of an id that the lost history may have used anew now gets ERR, where it silently paid nothing
