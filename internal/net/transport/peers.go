@@ -96,7 +96,7 @@ func (n *Network) newPeer(name cluster.Process, address string) *peer {
 	p := &peer{name: name, address: address}
 	p.ctx, p.drop = context.WithCancel(n.ctx)
 	for lane := range laneCount {
-		p.out[lane] = sender{network: n, peer: p, lane: lane, queue: &queue{limitBytes: queueBytes[lane]}, wake: make(chan struct{}, 1)}
+		p.out[lane] = sender{network: n, peer: p, lane: lane, queue: &queue{limitBytes: queueBytes[lane]}, wake: make(chan struct{}, 1), called: make(chan struct{}, 1)}
 		p.in[lane].turn = make(chan struct{}, 1)
 	}
 	return p

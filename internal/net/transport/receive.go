@@ -119,6 +119,7 @@ func (n *Network) serve(ctx context.Context, conn net.Conn, h hello, c *call) {
 	if p == nil { // it is joining or leaving this very moment
 		return
 	}
+	p.noteCall()
 	defer context.AfterFunc(p.ctx, func() { conn.Close() })()
 	if h.lane != streamLane {
 		n.receiveFrames(ctx, conn, p, h, c)

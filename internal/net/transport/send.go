@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/auth/certs"
 	"holdout/internal/net/socket"
+	"holdout/internal/sched"
 )
 
 // sender moves one lane's frames to one peer. It starts with the first frame,
@@ -23,6 +24,7 @@ type sender struct {
 	current atomic.Pointer[admitted]    // set before it takes a frame
 	writer  atomic.Pointer[frameWriter] // nil without a connection
 	wake    chan struct{}               // signalled when frames are left for the pump
+	called  chan struct{}               // signalled when the peer has connected to this process
 	pace    time.Time                   // no attempt starts before this
 }
 
@@ -90,6 +92,8 @@ func (s *sender) establish() *admitted {
 			} else if !patientRunning {
 				return nil
 			}
+		case <-s.called: // it may have restarted, so the wait that grew during its outage ends
+			next.Reset(time.Until(s.pace))
 		case a := <-attempts:
 			if again := a.err == nil && s.current.Load() != nil; again && s.lane == Control || errors.Is(a.err, ErrRefused) {
 				n.remind(s.peer)
@@ -101,6 +105,13 @@ func (s *sender) establish() *admitted {
 			patientRunning = patientRunning && !a.patient
 			s.reportFailure(a.err, time.Since(began))
 		}
+	}
+}
+
+// noteCall has the senders that are waiting to dial a peer again do so now.
+func (p *peer) noteCall() {
+	for lane := range p.out {
+		sched.Nudge(p.out[lane].called)
 	}
 }
 
