@@ -58,6 +58,7 @@ type fetch struct {
 	sentAt  voting.Time
 	timeout time.Duration
 	failed  bool
+	inHope  bool // it has been waiting while no store served its partition, so it is probably lost
 }
 
 // arrival is a store's answer.
@@ -272,13 +273,21 @@ func (s *Sequencer) chaseFetches() {
 	for _, id := range slices.Sorted(maps.Keys(s.fetches)) {
 		f := s.fetches[id]
 		waited := s.now.Now - f.sentAt
-		rerouted := s.now.Routes.StoreOfKey(f.request.Keys[0]) != f.store
+		p := cluster.PartitionOf(s.secret, f.request.Keys[0])
+		rerouted, uncovered := s.now.Routes.StoreOf(p) != f.store, s.now.Routes.Uncovered.Has(p)
+		f.inHope = f.inHope || uncovered
 		switch {
 		case f.failed:
 			s.closeFetch(f)
 		case rerouted && waited >= rerouteAfter:
 			s.cancel(f)
 			s.closeFetch(f)
+		case f.inHope && !uncovered && !rerouted: // its store is back, so the pauses that grew in its absence end
+			f.sentAt, f.inHope = s.now.Now, false
+			if !f.request.Heavy {
+				f.timeout = firstTimeout
+			}
+			s.world.Send(f.store, f.request)
 		case waited >= f.timeout && !s.stillComing(f):
 			f.sentAt, f.timeout = s.now.Now, min(2*f.timeout, lastTimeout)
 			s.world.Send(f.store, f.request)
