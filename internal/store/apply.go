@@ -150,6 +150,7 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 		a.takeAll(ctx, d, m.Entries, m.Partitions)
 	}
 	checkpoint.Of(d).SetIndispensable(m.FewVoters)
+	d.KeepReplayShort(m.FewVoters)
 	return d.Applied().Index > before
 }
 

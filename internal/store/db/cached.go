@@ -86,7 +86,7 @@ const maxWarmers = 8
 
 // gentleWarming is how long a store that nobody asks warms at half speed. Just after a start it replays
 // as fast as it can into an empty buffer, and the table grows. It is short,
-// since a site may be given the lead ten seconds after it has caught up.
+// since a site may be given the lead ten seconds after it has caught up. A store for which clients may be waiting leaves it out.
 const gentleWarming = 10 * time.Second
 
 // warm fills the table with some of the held partitions, accounts first. It gives up on one after
@@ -103,16 +103,25 @@ func (d *DB) warm(partitions cluster.PartitionSet, held, warmers, restPerWork in
 	}
 	going := func(p cluster.Partition) bool { return left[p] > 0 }
 	began := d.Clock.Monotonic()
+	var load int64 // of the spans that were read before, in the table
 	read := func(partitions cluster.PartitionSet, spanOf func(cluster.Partition) span) {
+		partitions, first := Filter(partitions, going), true
 		var group errgroup.Group
 		group.SetLimit(warmers)
-		for p := range Filter(partitions, going).All() {
+		for p := range partitions.All() {
 			rest := restPerWork
-			if !d.asked.Load() && d.Clock.Monotonic()-began < gentleWarming {
+			if !d.asked.Load() && !d.replay.short.Load() && d.Clock.Monotonic()-began < gentleWarming {
 				rest = max(rest, 1)
 			}
+			if first { // the hash is secret, so the others are about as large
+				var its int64
+				left[p], its = d.warmSpan(p, spanOf(p), left[p], NewPacer(d.Clock, restPerWork))
+				load, first = load+its*int64(partitions.Len()), false
+				d.table.Reserve(load)
+				continue
+			}
 			group.Go(func() error {
-				left[p] = d.warmSpan(p, spanOf(p), left[p], NewPacer(d.Clock, rest))
+				left[p], _ = d.warmSpan(p, spanOf(p), left[p], NewPacer(d.Clock, rest))
 				return nil
 			})
 			if !d.asked.Load() { // one at a time: the cores are better spent on catching up
@@ -126,23 +135,32 @@ func (d *DB) warm(partitions cluster.PartitionSet, held, warmers, restPerWork in
 	d.table.Filled(Filter(partitions, going))
 }
 
-// warmSpan returns how many of the bytes are left, or zero if it did not finish.
-func (d *DB) warmSpan(p cluster.Partition, s span, bytes int64, pacer *Pacer) int64 {
-	v, err := d.View(Latest)
+// warmSpan returns how many of the bytes are left, or zero if it did not finish. It also returns how much of the table it has filled.
+func (d *DB) warmSpan(p cluster.Partition, s span, bytes int64, pacer *Pacer) (left, load int64) {
+	v, err := d.viewForWarming(p)
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	defer v.Close()
-	if v.Has(p) && !v.warm(s, &bytes, pacer) { // one that was dropped is about to be forgotten
-		return 0
+	filler := d.table.NewFiller(v.At.Index)
+	if v.Has(p) && !v.warm(s, filler, &bytes, pacer) { // one that was dropped is about to be forgotten
+		bytes = 0
 	}
-	return bytes
+	return bytes, filler.Load()
+}
+
+// viewForWarming leaves out the buffer if it can. The table has been told of those writes, and a replay leaves millions to sort.
+func (d *DB) viewForWarming(p cluster.Partition) (*View, error) {
+	floor, _ := d.ReadableRange()
+	if v, err := d.ViewHolding(floor.Index, Only(p)); err == nil {
+		return v, nil
+	}
+	return d.View(Latest)
 }
 
 // warm reports whether it got to the end of the span. The walk acts on any error.
-func (v *View) warm(s span, bytesLeft *int64, pacer *Pacer) bool {
+func (v *View) warm(s span, filler *table.Filler, bytesLeft *int64, pacer *Pacer) bool {
 	d, goOn := v.DB, true
-	filler := d.table.NewFiller(v.At.Index)
 	defer filler.Flush()
 	err := v.Walk(s, func(path []byte, record Record) bool {
 		pacer.Step()

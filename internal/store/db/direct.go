@@ -33,10 +33,10 @@ func (r *MemoryReader) Read(d *DB, f *wire.Fetch) *wire.Fetched {
 	}
 	defer d.users.RUnlock()
 	defer d.tableUsers.enter().Add(-1)
-	d.noteAsked()
 	if f.At > d.Applied().Index {
 		return nil
 	}
+	d.noteAsked()
 	var parts *PartitionState
 	if d.buffer.Snapshot(&r.buffered, f.At, func() error { parts = d.Partitions(); return nil }) != nil {
 		return nil

@@ -10,7 +10,7 @@
 // # Files
 //
 //	opening and closing     db, inspect
-//	a write                 writer, redolog, writeback, datasets, accountfiles, batch, flush, lineage
+//	a write                 writer, redolog, writeback, datasets, accountfiles, batch, flush, replay, lineage
 //	a read                  direct, view, disk, read, cached, holds, prefetch, scan
 //	special reads           accounts, postings, holdindex, holdpages, preload
 //	saved sums              sums, idsums

@@ -30,7 +30,9 @@ const (
 // Read answers a Fetch whose index has been applied. It calls onward after each
 // ReadsPerStep keys that it had to look for on disk, and gives up if that fails.
 func (d *DB) Read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
-	d.noteAsked()
+	if !f.Heavy { // the log's own checks are among those
+		d.noteAsked()
+	}
 	at := Latest
 	if f.Exact {
 		at = f.At

@@ -111,7 +111,7 @@ func (w Whitebox) StoredIn(v *View, key []byte) (Record, error) {
 
 // WarmFrom offers the table a partition's client keys, as a view has them.
 func (w Whitebox) WarmFrom(v *View, p cluster.Partition, bytesLeft *int64) {
-	v.warm(keyspace.ClientSpan(p), bytesLeft, NewPacer(w.db.Clock, 0))
+	v.warm(keyspace.ClientSpan(p), w.db.table.NewFiller(v.At.Index), bytesLeft, NewPacer(w.db.Clock, 0))
 }
 
 // SeeksFor reads the keys of a Fetch from a new view, and counts the seeks that it has made in Pebble.

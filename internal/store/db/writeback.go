@@ -98,6 +98,7 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 	a, next := &d.absorber, d.unwritten
 	bytesBefore := next.records.Bytes()
 	waitingBefore, inBatchBefore := d.writeBackBytes()
+	d.replay.work.Add(int64(seg.Len()) + int64(seg.Last().Writes-seg.States()[0].Writes))
 	var archiving errgroup.Group // the archives and the lists share nothing, and each takes about half of the time
 	archiving.Go(func() error { return d.archiveRecords(seg) })
 	archiving.Go(func() error { return d.appendListings(seg.Listings()) })

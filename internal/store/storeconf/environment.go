@@ -49,6 +49,10 @@ type Tuning struct {
 
 	ReconstructAfter time.Duration // how long a damaged store that no peer can offer waits before it tries its checkpoints
 
+	// ReplayWork is how much a store lets gather between two flushes, while clients would have to wait for its restart.
+	// It counts the log's writes and the store's own versions, which take about 0.3 µs each to replay.
+	ReplayWork int64
+
 	CompareRecords int // how many records a catch-up compares with a peer's at a time, at most
 	IDSums         idsums.Sizes
 }
@@ -68,6 +72,8 @@ var DefaultTuning = Tuning{
 	RereadEvery:      7 * 24 * time.Hour,
 
 	ReconstructAfter: time.Second,
+
+	ReplayWork: 2_000_000,
 
 	CompareRecords: 64 << 10,
 	IDSums:         idsums.DefaultSizes,

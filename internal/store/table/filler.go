@@ -9,6 +9,7 @@ type Filler struct {
 	hashes []uint64
 	data   []byte // each key, and then its value
 	sizes  [PrefetchBatch]struct{ key, value int }
+	load   int64
 }
 
 // NewFiller returns a Filler, which must be flushed at the end.
@@ -30,8 +31,13 @@ func (f *Filler) Flush() {
 	rest := f.data
 	for i, hash := range f.hashes {
 		size := f.sizes[i]
-		f.table.Fill(rest[:size.key], hash, rest[size.key:][:size.value], f.at)
+		key, value := filedAs(rest[:size.key], hash), rest[size.key:][:size.value]
+		f.table.offer(key, hash, value, f.at, false)
+		f.load += int64(newHeader(key, value, 0).size() + slotBytesPerRecord)
 		rest = rest[size.key+size.value:]
 	}
 	f.hashes, f.data = f.hashes[:0], f.data[:0]
 }
+
+// Load is how much of the table the flushed records need.
+func (f *Filler) Load() int64 { return f.load }

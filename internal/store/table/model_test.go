@@ -154,6 +154,9 @@ func TestReadersRaceTheApplierTheFillingAndEachOther(t *testing.T) {
 			}
 			c.Filled(cluster.AllPartitions())
 		})
+		if seed >= 4 {
+			all.Go(func() { c.Reserve(c.MaxBytes() / 2) })
+		}
 		for reader := range uint64(2) {
 			all.Go(func() {
 				random := rand.New(rand.NewPCG(4+reader, seed))

@@ -45,6 +45,23 @@ func (p *page) takesUnasked(k kind, size int) bool {
 	return p.canSplit() || p.loadWith(size) <= evictAbove || k == accountKind && p.loadWith(size)-int(p.load[keyKind])+keysShare <= evictTo
 }
 
+// Reserve splits now the pages that records of so much load would split. A page is then nearly empty, and a split
+// of a full one hashes and moves each of its records. Growing that way takes over a third of the time of a filling.
+func (t *Table) Reserve(load int64) {
+	loadOfCell := float64(load) / float64(len(t.pageOf))
+	for cell := uint32(0); int(cell) < len(t.pageOf); {
+		p := t.open(t.pageOf[cell].Load())
+		p.mu.Lock()
+		if cell < p.endCell {
+			for p.canSplit() && loadOfCell*float64(p.endCell-p.firstCell) > pageBytes {
+				t.split(p)
+			}
+			cell = p.endCell
+		}
+		p.mu.Unlock()
+	}
+}
+
 // makeRoom is for a record that did not fit. After a split that record may belong to the new page.
 func (t *Table) makeRoom(p openPage, size int) {
 	p.removeAll(p.dropsDeletion)

@@ -91,14 +91,16 @@ func (t *Table) lock(hash uint64) openPage {
 const PrefetchBatch = 32
 
 // Prefetch brings the slots of up to PrefetchBatch keys into the processor's cache, all at once, and then
-// the likely records. Taking a lock waits for memory, so Get and Put would fetch them one after another.
+// the likely records, or the room for those that are missing. Taking a lock waits for memory, so Get and Put would fetch them one after another.
 // It reads without the locks, and no answer depends on what it reads.
+//
+//go:norace
 func (t *Table) Prefetch(hashes []uint64) {
 	var memories [PrefetchBatch]*pageMemory
-	var places [PrefetchBatch]uint32
+	var places, ends [PrefetchBatch]uint32
 	for i, hash := range hashes {
 		p := t.open(t.pageOf[t.cellOf(hash)].Load())
-		memories[i], places[i] = p.memory, tagOf(hash).home(p.slotCount.Load())
+		memories[i], places[i], ends[i] = p.memory, tagOf(hash).home(p.slotCount.Load()), uint32(p.end)
 	}
 	var sum slot
 	for i := range hashes {
@@ -106,7 +108,9 @@ func (t *Table) Prefetch(hashes []uint64) {
 		sum += slots[places[i]] + slots[places[i]+likelyProbes]
 	}
 	for i, hash := range hashes {
-		places[i] = memories[i].likelyOffset(places[i], tagOf(hash))
+		if places[i] = memories[i].likelyOffset(places[i], tagOf(hash)); places[i] == 0 {
+			places[i] = ends[i]
+		}
 	}
 	for i := range hashes {
 		const usualRecordBytes = 34
@@ -169,16 +173,16 @@ func (t *Table) Put(key []byte, hash uint64, value []byte, index logpos.Index) {
 // Offer takes the value that a reader found elsewhere for a key at an index,
 // unless a later write may have replaced it. It evicts to make room.
 func (t *Table) Offer(key []byte, hash uint64, value []byte, at logpos.Index) {
-	t.offer(key, hash, value, at, true)
+	t.offer(filedAs(key, hash), hash, value, at, true)
 }
 
 // Fill is Offer for a record that nobody has asked for. Only an account evicts anything then, and no other account.
 func (t *Table) Fill(key []byte, hash uint64, value []byte, at logpos.Index) {
-	t.offer(key, hash, value, at, false)
+	t.offer(filedAs(key, hash), hash, value, at, false)
 }
 
+// offer takes a key as it is filed.
 func (t *Table) offer(key []byte, hash uint64, value []byte, at logpos.Index, wasRead bool) {
-	key = filedAs(key, hash)
 	for done := false; !done; {
 		p := t.lock(hash)
 		// A later write would be in the page, or among those that it has forgotten.

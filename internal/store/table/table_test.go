@@ -264,3 +264,30 @@ func TestLongKeysSurviveGrowthAndAreForgottenWithTheirPartition(t *testing.T) {
 		t.Fatalf("%d of %d were found", found, count)
 	}
 }
+
+func TestAReserveTakesThePagesOfTheFillingAndNoMore(t *testing.T) {
+	const early, keys = 5000, 140_000
+	fill := func(c *Table) (load int64) {
+		filler := c.NewFiller(1)
+		for i := range keys {
+			key, hash := keyOf(i)
+			filler.Add(key, hash, []byte("value"))
+		}
+		filler.Flush()
+		return filler.Load()
+	}
+	grown, reserved := newTable(t, 64<<20), newTable(t, 64<<20)
+	load := fill(grown)
+	put(reserved, 0, early)
+	reserved.Reserve(load)
+	if found := count(reserved, 0, early, Found); found != early || grownBytes(reserved) != grownBytes(grown) {
+		t.Errorf("it has %d of %d keys, and %d bytes where growing gives %d", found, early, grownBytes(reserved), grownBytes(grown))
+	}
+	fill(reserved)
+	if found := count(reserved, 0, keys, Found); found != keys || grownBytes(reserved) != grownBytes(grown) {
+		t.Errorf("once filled, it has %d of %d keys, and %d bytes where growing gives %d", found, keys, grownBytes(reserved), grownBytes(grown))
+	}
+	if reserved.Reserve(1 << 50); grownBytes(reserved) != reserved.MaxBytes() || count(reserved, 0, keys, Found) != keys {
+		t.Errorf("a reserve beyond its limit left it with %d bytes and %d keys", grownBytes(reserved), count(reserved, 0, keys, Found))
+	}
+}
