@@ -151,7 +151,6 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	}
 	checkpoint.Of(d).SetIndispensable(m.FewVoters)
 	d.KeepReplayShort(m.FewVoters)
-	d.SetOverdue(m.Overdue)
 	return d.Applied().Index > before
 }
 

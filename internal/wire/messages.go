@@ -316,8 +316,6 @@ type Apply struct {
 	WritesLate bool
 	// NoLostLog tells a store that is still before the era that no forced recovery has left a log aside at its site. Since format.Sixth.
 	NoLostLog bool
-	// Overdue is an index that was released so long ago that writes will soon wait for the redo log to have it. Since format.Sixth.
-	Overdue logpos.Index
 }
 
 func (m *Apply) fields(f *codec.Fields) {
@@ -328,7 +326,6 @@ func (m *Apply) fields(f *codec.Fields) {
 	codec.UintField(f, 5, &m.TrueBase)
 	codec.BoolField(f, 6, &m.WritesLate)
 	codec.BoolField(f, 7, &m.NoLostLog)
-	codec.UintField(f, 8, &m.Overdue)
 }
 
 // Applied is one log entry as a store sees it.

@@ -5,7 +5,6 @@
 //
 //	feeder.go     one goroutine for each store, and the World that they need
 //	feed.go       what one store is sent next
-//	overdue.go    which entries a store's redo log should have by now
 //	decoded.go    the latest entries, decoded once for all feeds and the log's memory
 //	entry.go      opening a single entry
 //	stores.go     the stores' reports, and the routes that follow from them

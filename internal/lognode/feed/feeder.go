@@ -86,7 +86,6 @@ func (s *Feeder) runFeed(ctx context.Context, store cluster.Process) error {
 	watcher, stop := s.Stores.watch(store)
 	defer stop()
 	f := &feed{log: s.Log, decoded: s.Decoded}
-	var releases releaseTimes
 	ticker := sched.NewTicker(lazyEvery)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -99,7 +98,6 @@ func (s *Feeder) runFeed(ctx context.Context, store cluster.Process) error {
 		progress, changed := s.World.Progress()
 		layout := s.Layout.Current()
 		f.repaired, f.format = layout.LastRepair(store), layout.Format
-		overdue := releases.overdue(now, progress.Released)
 		apply, err := f.next(now, progress.Released)
 		if err != nil {
 			return err
@@ -111,9 +109,6 @@ func (s *Feeder) runFeed(ctx context.Context, store cluster.Process) error {
 			apply.WritesLate = layout.Format >= format.Fifth && s.World.WritesAreLate(now)
 			apply.NoLostLog = layout.Format >= format.Sixth && s.NoLostLog && f.report.Applied.Term.Era() < layout.Era.Number
 			apply.Unwanted = s.World.Unwanted()
-			if layout.Format >= format.Sixth {
-				apply.Overdue = overdue
-			}
 			s.World.Send(store, transport.Bulk, apply)
 			if len(apply.Entries) > 0 && f.sent.Index < progress.Released {
 				continue

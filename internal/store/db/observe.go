@@ -47,9 +47,6 @@ func (d *DB) AwaitFlushOf(index logpos.Index) { d.awaitedFlush.Store(uint64(inde
 // NeedFlushOf hurries the flushes until an index has been flushed. Unlike AwaitFlushOf, it yields to a disk that is short of space.
 func (d *DB) NeedFlushOf(index logpos.Index) { d.neededFlush.Store(uint64(index)) }
 
-// SetOverdue gives the redo log the entries up to an index as soon as they have all been applied.
-func (d *DB) SetOverdue(index logpos.Index) { d.buffer.SetOverdue(index) }
-
 // KeepReplayShort says whether clients would have to wait for this store's restart. See replayIsLong.
 func (d *DB) KeepReplayShort(short bool) { d.replay.short.Store(short) }
 

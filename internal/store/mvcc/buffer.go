@@ -48,8 +48,7 @@ type Buffer struct {
 	kept atomic.Uint64
 	// barrier, unless zero, is an index that sealedThrough does not pass even if the buffer is full. KeepAt overrules it.
 	barrier     atomic.Uint64
-	agingPaused atomic.Bool   // no segment retires for its age
-	overdue     atomic.Uint64 // see SetOverdue
+	agingPaused atomic.Bool // no segment retires for its age
 }
 
 // Options are the fixed settings of a buffer.
@@ -69,9 +68,6 @@ func (buf *Buffer) StartAt(state AppliedState) {
 
 // PauseAging says whether segments stay whatever their age.
 func (buf *Buffer) PauseAging(paused bool) { buf.agingPaused.Store(paused) }
-
-// SetOverdue says that the entries up to an index are old, however lately they were added. They are sealed as soon as all have come.
-func (buf *Buffer) SetOverdue(i logpos.Index) { buf.overdue.Store(uint64(i)) }
 
 // SetBarrier keeps the entries after an index from being sealed, or ends that if it is zero. Release does not undo it.
 func (buf *Buffer) SetBarrier(i logpos.Index) { buf.barrier.Store(uint64(i)) }
@@ -178,9 +174,6 @@ func (buf *Buffer) Seal(now, trail time.Duration, everything bool) *Segment {
 	}
 	seg := rest[0]
 	passed := (seg != buf.open || buf.hasHadItsShare(now, seg)) && time.Duration(buf.applied.Time-seg.states[0].Time) >= trail
-	if overdue := logpos.Index(buf.overdue.Load()); seg.First() <= overdue && overdue <= buf.applied.Index {
-		passed = true
-	}
 	if !everything && (!passed && now-seg.born < buf.Keep || buf.agingPaused.Load()) && bytesOf(rest) < buf.usualBytes() {
 		return nil
 	}
