@@ -21,8 +21,9 @@ import (
 // admitted later carries the later ones, and once it has delivered, what is
 // still in the buffers of an earlier one must be dropped.
 type receiver struct {
-	admitted atomic.Uint64 // numbers the connections
-	received atomic.Uint64 // bytes
+	admitted  atomic.Uint64 // numbers the connections
+	received  atomic.Uint64 // bytes
+	delivered atomic.Uint64 // bytes of whole frames
 
 	// turn holds a token during delivery. A handler may block for long, and under
 	// testing/synctest no time would pass while another connection waited for a mutex.
@@ -42,6 +43,7 @@ func (r *receiver) deliver(ctx context.Context, connection uint64, h Handler, fr
 		return false
 	}
 	r.current = connection
+	r.delivered.Add(uint64(len(frame)))
 	h(from, frame)
 	return true
 }
@@ -72,6 +74,9 @@ func (n *Network) accept() {
 				return
 			}
 			pending.Leave()
+			if h.lane == Bulk || h.lane == Reads {
+				socket.ExpectBursts(raw, burstBytes)
+			}
 			c := &call{line: line{h.from, h.lane}, hangUp: hangUp}
 			n.calls.add(c)
 			defer n.calls.remove(c)
