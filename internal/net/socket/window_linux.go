@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"cmp"
 	"net"
 	"time"
 
@@ -13,17 +14,23 @@ func WindowOf(conn net.Conn) (w Window, ok bool) {
 		raw.Control(func(fd uintptr) {
 			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
 			if ok = err == nil; ok {
-				w = Window{
-					Size:      int(info.Snd_cwnd) * int(info.Snd_mss),
-					Used:      int(info.Unacked)*int(info.Snd_mss) + int(info.Notsent_bytes),
-					SlowStart: info.Snd_cwnd < info.Snd_ssthresh,
-					RoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
-					Queueing:  time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond,
-				}
+				w = windowIn(info)
 			}
 		})
 	}
 	return w, ok
+}
+
+func windowIn(info *unix.TCPInfo) Window {
+	congestion := int(info.Snd_cwnd) * int(info.Snd_mss)
+	size := min(congestion, cmp.Or(int(info.Snd_wnd), congestion)) // Linux tells the receiver's window since 5.4
+	return Window{
+		Size:      size,
+		Used:      int(info.Unacked)*int(info.Snd_mss) + int(info.Notsent_bytes),
+		Grows:     info.Snd_cwnd < info.Snd_ssthresh || size < congestion,
+		RoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+		Queueing:  time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+	}
 }
 
 // ExpectBursts lets the receive window of conn open to so many bytes as fast as data arrives. Otherwise the kernel enlarges

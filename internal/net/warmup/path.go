@@ -35,7 +35,7 @@ func newPath(net Network, to cluster.Process, lane transport.Lane, rate float64,
 // A path with a short round trip needs none, and so neither does one that ends at a proxy nearby.
 func (p *path) pad(net Network, now time.Duration) {
 	w, ok := net.Window(p.to, p.lane)
-	if !ok || !w.SlowStart || w.Queueing > mostQueueing || net.Usage(p.to, p.lane).Sent-p.sent > inUse {
+	if !ok || !w.Grows || w.Queueing > mostQueueing || net.Usage(p.to, p.lane).Sent-p.sent > inUse {
 		return
 	}
 	flight := int(p.rate * w.RoundTrip.Seconds() * flightTrips)
