@@ -27,18 +27,18 @@ func (t traffic) total() float64 { return t.bulkIn + t.bulkOut + t.readsOut }
 type flow struct {
 	log     cluster.Process
 	counts  traffic
-	signs   uint64  // bytes of frames from it, heartbeats included
 	atAlarm float64 // the total of counts when the last warm-up began
 
 	// These change only when the log is heard, so a silence leaves them as they were.
 	heard       time.Duration
+	signs       uint64
 	countsHeard traffic
 	rates       traffic
 	gap         time.Duration
 }
 
-func newFlow(net Network, log cluster.Process, now time.Duration) *flow {
-	f := &flow{log: log, heard: now}
+func newFlow(net Network, log cluster.Process, signs uint64, now time.Duration) *flow {
+	f := &flow{log: log, signs: signs, heard: now}
 	f.count(net)
 	f.countsHeard = f.counts
 	return f
@@ -47,12 +47,10 @@ func newFlow(net Network, log cluster.Process, now time.Duration) *flow {
 func (f *flow) count(net Network) {
 	bulk := net.Usage(f.log, transport.Bulk)
 	f.counts = traffic{float64(bulk.Delivered), float64(bulk.Sent), float64(net.Usage(f.log, transport.Reads).Sent)}
-	f.signs = bulk.Delivered + net.Usage(f.log, transport.Control).Delivered
 }
 
-func (f *flow) observe(net Network, now time.Duration) {
-	before := f.signs
-	if f.count(net); f.signs == before || now == f.heard {
+func (f *flow) observe(net Network, signs uint64, now time.Duration) {
+	if f.count(net); signs == f.signs || now == f.heard {
 		return
 	}
 	passed := now - f.heard
@@ -64,7 +62,7 @@ func (f *flow) observe(net Network, now time.Duration) {
 	blend(&f.rates.bulkIn, f.counts.bulkIn-f.countsHeard.bulkIn)
 	blend(&f.rates.bulkOut, f.counts.bulkOut-f.countsHeard.bulkOut)
 	blend(&f.rates.readsOut, f.counts.readsOut-f.countsHeard.readsOut)
-	f.heard, f.countsHeard = now, f.counts
+	f.heard, f.signs, f.countsHeard = now, signs, f.counts
 }
 
 func (f *flow) hasFallenSilent(now time.Duration) bool {

@@ -39,9 +39,19 @@ type Network interface {
 	Pad(to cluster.Process, lane transport.Lane, bytes int)
 }
 
+// Signs counts the signs of life from a log. A leader must give one at least every longestGap, however idle it is.
+type Signs func(log cluster.Process) uint64
+
+// AnyFrame gives the signs for a process that hears from the leader itself.
+func AnyFrame(net Network) Signs {
+	return func(log cluster.Process) uint64 {
+		return net.Usage(log, transport.Bulk).Delivered + net.Usage(log, transport.Control).Delivered
+	}
+}
+
 // Run serves a log, a store or a gateway until ctx ends.
-func Run(ctx context.Context, net Network, layout *cluster.Live, self cluster.Process) {
-	w, began, timer := &watcher{net: net, self: self}, time.Now(), sched.NewTimer()
+func Run(ctx context.Context, net Network, layout *cluster.Live, self cluster.Process, signs Signs) {
+	w, began, timer := &watcher{net: net, self: self, signs: signs}, time.Now(), sched.NewTimer()
 	defer timer.Stop()
 	for {
 		timer.Reset(w.step(layout.Current(), time.Since(began)))
@@ -56,6 +66,7 @@ func Run(ctx context.Context, net Network, layout *cluster.Live, self cluster.Pr
 type watcher struct {
 	net    Network
 	self   cluster.Process
+	signs  Signs
 	layout *cluster.Cluster // whose logs the flows are of
 	flows  []*flow
 
@@ -70,7 +81,7 @@ func (w *watcher) step(layout *cluster.Cluster, now time.Duration) time.Duration
 	}
 	var busiest *flow
 	for _, f := range w.flows {
-		if f.observe(w.net, now); busiest == nil || f.rates.total() > busiest.rates.total() {
+		if f.observe(w.net, w.signs(f.log), now); busiest == nil || f.rates.total() > busiest.rates.total() {
 			busiest = f
 		}
 	}
@@ -102,7 +113,7 @@ func (w *watcher) follow(layout *cluster.Cluster, now time.Duration) {
 		if known[log] != nil {
 			w.flows = append(w.flows, known[log])
 		} else if log != w.self {
-			w.flows = append(w.flows, newFlow(w.net, log, now))
+			w.flows = append(w.flows, newFlow(w.net, log, w.signs(log), now))
 		}
 	}
 }
