@@ -2,7 +2,6 @@ package resident
 
 import (
 	"fmt"
-	"runtime"
 	"slices"
 	"syscall"
 	"unsafe"
@@ -108,7 +107,7 @@ func (m memory) free() {
 // prefetcher loads cache lines before they are needed. It gathers their addresses, and loads them in a loop that
 // does nothing else, so that the processor has as many misses under way as it can. The zero value is ready.
 type prefetcher struct {
-	lines [linesPerKey * keysPerLock]*byte
+	lines [16]*byte
 	n     int
 }
 
@@ -135,10 +134,6 @@ func (p *prefetcher) addThree(first, second, third *byte) {
 //
 //go:norace
 func (p *prefetcher) flush() {
-	var sum byte
-	for _, line := range p.lines[:p.n] {
-		sum += *line
-	}
-	runtime.KeepAlive(sum)
+	hint(p.lines[:p.n])
 	p.n = 0
 }

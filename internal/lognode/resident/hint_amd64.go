@@ -1,0 +1,4 @@
+package resident
+
+//go:noescape
+func hint(lines []*byte)
