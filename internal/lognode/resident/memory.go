@@ -2,6 +2,7 @@ package resident
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"syscall"
 	"unsafe"
@@ -107,7 +108,7 @@ func (m memory) free() {
 // prefetcher loads cache lines before they are needed. It gathers their addresses, and loads them in a loop that
 // does nothing else, so that the processor has as many misses under way as it can. The zero value is ready.
 type prefetcher struct {
-	lines [16]*byte
+	lines [linesPerKey * keysPerLock]*byte
 	n     int
 }
 
@@ -134,6 +135,10 @@ func (p *prefetcher) addThree(first, second, third *byte) {
 //
 //go:norace
 func (p *prefetcher) flush() {
-	hint(p.lines[:p.n])
+	var sum byte
+	for _, line := range p.lines[:p.n] {
+		sum += *line
+	}
+	runtime.KeepAlive(sum)
 	p.n = 0
 }

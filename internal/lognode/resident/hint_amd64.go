@@ -1,4 +1,0 @@
-package resident
-
-//go:noescape
-func hint(lines []*byte)
