@@ -106,6 +106,7 @@ func (t *table) locate(hash uint64, p *prefetcher) (hint int) {
 	at := home * width
 	for i, end := home, min(at+t.nearBytes(), len(slots)-width); at <= end; i, at = i+1, at+width {
 		if s := slot(slots[at : at+headBytes]); s.fingerprint().hash == hash {
+			p.add(&slots[at+width-1]) // its record may reach into another line
 			return i
 		} else if s.free() {
 			return noHint
