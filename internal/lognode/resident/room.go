@@ -182,7 +182,12 @@ func (c *Cache) moveTable(t *table, slots memory, width int) {
 		c.copyDebt = old.capacity
 	}
 	c.tableBytes += next.bytes() - old.bytes()
-	c.free(old.slots)
+	if old.slots.mapping != nil {
+		c.unlocked(func() {
+			c.awaitPrefetches()
+			c.allocator.keep(old.slots)
+		})
+	}
 	c.makeRoom(0)
 }
 
