@@ -155,8 +155,6 @@ func (c *Cache) Reset(at logpos.Position) {
 	c.forget(cluster.AllPartitions())
 	c.dropForgotten(math.MaxInt64)
 	c.free(c.filter.next)
-	c.free(c.allocator.spare)
-	c.allocator.spare = memory{}
 	c.filter, c.horizon = filter{}, 0
 	c.moveTo(at)
 }

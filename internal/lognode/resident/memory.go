@@ -7,8 +7,6 @@ import (
 	"syscall"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
-
 	"holdout/internal/store/pages"
 )
 
@@ -16,8 +14,6 @@ const (
 	// leastMappedBytes keeps small tables on Go's heap.
 	leastMappedBytes = 64 << 10
 	hugePageBytes    = 2 << 20
-	// roomPerByte is how far large memory can grow in place. That lasts for seven growths of a table.
-	roomPerByte = 4
 )
 
 // memory is zeroed bytes. Large ones are outside Go's heap, where the collector would let as much garbage
@@ -31,16 +27,12 @@ type memory struct {
 type mapping struct {
 	whole, rest []byte
 	users       int
-	room        []byte // of a mapping with only one user: its memory, and untouched addresses into which that may grow
 }
 
 // allocator carves what is smaller than a huge page from a shared one, and never uses any part twice.
 // That wastes little, because all partitions are about equally large, and so outgrow their tables together.
 type allocator struct {
 	shared [hugePageBytes/leastMappedBytes + 1]*mapping // by how many such parts fit in one
-	// spare is the last large table that was outgrown. The next one takes over its pages, since fresh ones can cost
-	// twice as much as copying the table: on a virtual machine, the host may have to find them first.
-	spare memory
 }
 
 // roundUp gives the size from bytes on that fills huge pages with the least waste.
@@ -56,36 +48,15 @@ func roundUp(bytes int) int {
 
 // allocate has the pages made at once, so that no fault happens later under the cache's lock.
 func (a *allocator) allocate(bytes int) memory {
-	if spare := a.spare; spare.mapping != nil && len(spare.bytes) <= bytes && bytes <= len(spare.mapping.room) {
-		a.spare = memory{}
-		return spare.renewed(bytes)
-	}
 	if bytes < leastMappedBytes || bytes > hugePageBytes/2 {
 		return allocateAlone(bytes)
 	}
 	shared := &a.shared[hugePageBytes/bytes]
 	if *shared == nil || len((*shared).rest) < bytes {
-		*shared = newMapping(hugePageBytes, hugePageBytes)
+		*shared = newMapping(hugePageBytes)
 		pages.Populate((*shared).rest)
 	}
 	return (*shared).carve(bytes)
-}
-
-// keep frees memory, or makes it the spare in place of the last. Nobody may read it any more.
-func (a *allocator) keep(m memory) {
-	if m.mapping != nil && m.mapping.room != nil {
-		a.spare, m = m, a.spare
-	}
-	m.free()
-}
-
-// renewed gives the memory again, cleared and extended into its room.
-func (m memory) renewed(bytes int) memory {
-	clear(m.bytes)
-	longer := memory{m.mapping.room[:bytes:bytes], m.mapping}
-	open(longer.bytes)
-	longer.populate(len(m.bytes)/hugePageBytes*hugePageBytes, bytes)
-	return longer
 }
 
 // allocateAlone is allocate for memory that shares no page, and so needs no lock.
@@ -99,11 +70,7 @@ func allocateAlone(bytes int) memory {
 }
 
 // reserve gives memory that has no pages yet.
-func reserve(bytes int) memory {
-	m := newMapping(bytes, roomPerByte*bytes)
-	m.room = m.rest
-	return m.carve(bytes)
-}
+func reserve(bytes int) memory { return newMapping(bytes).carve(bytes) }
 
 // populate makes the pages between two offsets, one at a time, since the process can map nothing else meanwhile.
 func (m memory) populate(from, to int) {
@@ -112,25 +79,14 @@ func (m memory) populate(from, to int) {
 	}
 }
 
-// newMapping has addresses for so much room, of which only the first bytes may be used or count as memory.
-func newMapping(bytes, room int) *mapping {
-	whole, err := syscall.Mmap(-1, 0, room+hugePageBytes, syscall.PROT_NONE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
-	mustFit(bytes, err)
-	aligned := whole[-uintptr(unsafe.Pointer(&whole[0]))%hugePageBytes:][:room]
-	open(aligned[:bytes])
-	return &mapping{whole: whole, rest: aligned}
-}
-
-// open lets the start of a mapping be used.
-func open(addresses []byte) {
-	mustFit(len(addresses), unix.Mprotect(addresses, unix.PROT_READ|unix.PROT_WRITE))
-	pages.Huge(addresses)
-}
-
-func mustFit(bytes int, err error) {
+func newMapping(bytes int) *mapping {
+	whole, err := syscall.Mmap(-1, 0, bytes+hugePageBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
 	if err != nil {
 		panic(fmt.Sprintf("resident: the machine has no room for %d more bytes; lower log_memory: %v", bytes, err))
 	}
+	aligned := whole[-uintptr(unsafe.Pointer(&whole[0]))%hugePageBytes:][:bytes]
+	pages.Huge(aligned)
+	return &mapping{whole: whole, rest: aligned}
 }
 
 func (m *mapping) carve(bytes int) memory {

@@ -182,12 +182,7 @@ func (c *Cache) moveTable(t *table, slots memory, width int) {
 		c.copyDebt = old.capacity
 	}
 	c.tableBytes += next.bytes() - old.bytes()
-	if old.slots.mapping != nil {
-		c.unlocked(func() {
-			c.awaitPrefetches()
-			c.allocator.keep(old.slots)
-		})
-	}
+	c.free(old.slots)
 	c.makeRoom(0)
 }
 
