@@ -35,7 +35,7 @@ func (m *machine) loadFound(key []byte, latest overlay.Position, record []byte, 
 }
 
 // putAccount writes an account that the posting with a number has changed.
-func (m *machine) putAccount(hashes *overlay.Key, a *money.Account, number uint64) {
+func (m *machine) putAccount(hashes *overlay.Key, a *money.Account, number uint64) *overlay.Account {
 	keyBytes, size := 1+len(a.Name), schema.ChargedAccountBytes(&a.Balances)
 	m.meter.copied += keyBytes + size + writeset.TypedFreeBytes
 	v := m.changes.PutTyped(m.changes.Overlay.LinkOf(*hashes), overlay.KindAccount, keyBytes, size).Account()
@@ -44,6 +44,7 @@ func (m *machine) putAccount(hashes *overlay.Key, a *money.Account, number uint6
 	if v.HasLimits = a.Limits.Any(); v.HasLimits {
 		m.changes.Overlay.SetLimits(&a.Limits)
 	}
+	return v
 }
 
 // inspect is load for a command that shows the balances.

@@ -71,8 +71,8 @@ func (m *machine) commandOf(number uint64) (postings []byte, inStores bool, unde
 
 // unstoredBlock gives the block of a posting that follows the newest which a store had. The overlay has each such block, under its first number.
 func (m *machine) unstoredBlock(number, newestStored uint64) []byte {
-	if l := m.ledger; l.block.Header().Has(number) {
-		return l.block.Block()
+	if open := m.openBlockWith(number); open != nil {
+		return open.Block()
 	}
 	for first := number; first > newestStored; first-- {
 		if at := m.changes.Overlay.Find(overlayKey(m.secret, schema.BlockKey(first))); at != 0 {

@@ -7,6 +7,7 @@ import (
 	"holdout/internal/engine/money"
 	"holdout/internal/engine/overlay"
 	"holdout/internal/engine/schema"
+	"holdout/internal/engine/scribe"
 	"holdout/internal/engine/writeset"
 	"holdout/internal/format"
 	"holdout/internal/posting"
@@ -19,8 +20,8 @@ import (
 type ledger struct {
 	posting    posting.Posting // the next one; its sides are the accounts that the running command has loaded
 	from, to   overlay.Key     // the keys of those accounts
-	block      posting.Encoder // finished blocks are among the changes, like any record
-	ids        []byte          // an item for each command in the entry's blocks: see IDForm
+	scribe     scribe.Scribe   // has the open block. Those that have ended are among the changes, like any record
+	step       uint16          // 1 + the place of the running command's step in the table's plans, or 0 if that is not being followed
 	entryStart posting.Cursor  // of the last posting before the unfinished entry
 
 	// largeCommand tells that the running command has a block to itself, which may be huge. Its ids are then
@@ -53,9 +54,13 @@ func (m *machine) nextCursor() posting.Cursor {
 // begin announces a command that may make postings under an id, and gives the number of its first. If it makes any, it must be concluded.
 func (m *machine) begin(id, memo, ref []byte) uint64 {
 	p := &m.ledger.posting
-	p.ID, p.User, p.Memo, p.Link = id, m.login.User(), memo, posting.NoLink
-	p.Ref, p.Parts, p.Origin = ref, 0, 0
-	p.StartsCommand, p.Cursor = true, m.nextCursor()
+	p.ID, p.User, p.Memo, p.Ref = id, m.login.User(), memo, ref
+	return m.beginWithoutTexts()
+}
+
+func (m *machine) beginWithoutTexts() uint64 {
+	p := &m.ledger.posting
+	p.Link, p.Parts, p.Origin, p.StartsCommand, p.Cursor = posting.NoLink, 0, 0, true, m.nextCursor()
 	return p.Cursor.Number
 }
 
@@ -88,17 +93,20 @@ func (m *machine) post(kind posting.Kind, amount int64) bool {
 	if p.Kind, p.Amount = kind, amount; !money.Apply(p) {
 		return false
 	}
-	l.block.Follow(m.lastPosting.Time)
-	l.block.Add(p)
-	version := p.Cursor.Number
-	m.lastPosting = p.Cursor
-	p.StartsCommand, p.Cursor.Number = false, version+1
+	var from, to *overlay.Account
 	if kind.ChangesFrom() {
-		m.putAccount(&l.from, &p.From, version)
+		from = m.putAccount(&l.from, &p.From, p.Cursor.Number)
 	}
 	if kind.ChangesTo() {
-		m.putAccount(&l.to, &p.To, version)
+		to = m.putAccount(&l.to, &p.To, p.Cursor.Number)
 	}
+	if l.step != 0 {
+		l.scribe.AddDraft(p, m.lastPosting.Time, &m.table.plans, l.step-1, from, to)
+	} else {
+		l.scribe.Add(p, m.lastPosting.Time)
+	}
+	m.lastPosting = p.Cursor
+	p.StartsCommand, p.Cursor.Number = false, p.Cursor.Number+1
 	return true
 }
 
@@ -108,66 +116,86 @@ func (m *machine) conclude(id []byte, d *schema.Decision, form logentry.IDForm) 
 	if l.largeCommand && form == logentry.IDWhole {
 		form = logentry.IDNone // an ordinary effect repeats the id, but spares a copy of a record that may be long
 	}
-	switch form {
+	switch items := l.scribe.Items(); form {
 	case logentry.IDNone:
 		m.concludeWithoutID()
 		m.decide(id, d)
 	case logentry.IDWhole:
-		l.ids = logentry.AppendWholeItem(l.ids, m.putDecision(id, d, true))
+		*items = logentry.AppendWholeItem(*items, m.putDecision(id, d, true))
 	default:
 		m.putDecision(id, d, true)
-		l.ids = logentry.AppendHoldItem(l.ids, form, d.Arguments, d.Deadline, d.UpTo)
+		*items = logentry.AppendHoldItem(*items, form, d.Arguments, d.Deadline, d.UpTo)
 	}
 }
 
-// concludeUsualPayment is conclude for a TRANSFER or a POST whose postings tell all the rest of its record. It fills in when that is forgotten, and where its block is.
-func (m *machine) concludeUsualPayment(id overlay.Link, p *overlay.Payment) {
-	l := m.ledger
-	p.ForgetAt, p.PlaceInBlock = m.forgetAt(), uint32(p.Number-l.block.First())
-	keyBytes, size := 1+len(l.posting.ID), schema.ChargedPaymentBytes(p.Result, p.ForgetAt)
+// putPayment writes the id of a TRANSFER or a POST whose postings tell all the rest of its record. The caller must fill in its arguments, its verb and its legs, and anything that its receipt needs.
+func (m *machine) putPayment(id overlay.Link, keyBytes int, number uint64, result int64) *overlay.Version {
+	forgetAt := m.forgetAt()
+	size := schema.ChargedPaymentBytes(result, forgetAt)
 	m.meter.copied += keyBytes + size + writeset.TypedFreeBytes
-	*m.changes.PutTyped(id, overlay.KindPayment, keyBytes, size).Payment() = *p
-	l.ids = logentry.AppendPaymentItem(l.ids, schema.Verb(p.Verb), p.Arguments, p.ForgetAt)
+	v := m.changes.PutTyped(id, overlay.KindPayment, keyBytes, size)
+	p := v.Payment()
+	p.Result, p.ForgetAt, p.Number, p.PlaceInBlock, p.First, p.Time = result, forgetAt, number, uint32(number-m.ledger.scribe.First()), 0, 0
+	return v
 }
 
 // concludeWithoutID ends an OPEN.
 func (m *machine) concludeWithoutID() {
-	m.ledger.ids = append(m.ledger.ids, byte(logentry.IDNone))
+	items := m.ledger.scribe.Items()
+	*items = append(*items, byte(logentry.IDNone))
 }
 
-// endBlock finishes the block if it has at least so many bytes. No savepoint may be in use.
+// endBlock ends the open block if it has at least some weight. No savepoint may be in use.
 func (m *machine) endBlock(atLeast int) {
-	if b := &m.ledger.block; b.Size() >= max(atLeast, 1) {
-		key := schema.BlockKey(b.Header().First)
-		m.changes.Put(key, m.hashesOf(key), b.Finish(), 0, logentry.Note{Lasting: true})
+	if m.ledger.scribe.Weight() >= max(atLeast, 1) {
+		m.putBlock()
 	}
+}
+
+func (m *machine) putBlock() {
+	s := &m.ledger.scribe
+	key, weight := schema.BlockKey(s.First()), s.Weight()
+	if block, drafted := s.EndBlock(); drafted {
+		m.changes.PutBlock(key, m.hashesOf(key), block, weight)
+	} else {
+		m.changes.Put(key, m.hashesOf(key), block.Data(), 0, logentry.Note{Lasting: true})
+	}
+}
+
+// openBlockWith gives the open block for reading if that has the posting with a number, and else nil.
+func (m *machine) openBlockWith(number uint64) *posting.Encoder {
+	if l := m.ledger; l != nil && l.scribe.First() != 0 && l.scribe.First() <= number && number <= m.lastPosting.Number {
+		return l.scribe.Open()
+	}
+	return nil
 }
 
 // mustStop reports whether a MULTI or a script will be undone anyway. It is asked between their commands.
 func (m *machine) mustStop() bool { return m.meter.runaway() || m.ledger != nil && m.ledger.outgrown() }
 
 // outgrown reports whether the running command must be run again, as a large one.
-func (l *ledger) outgrown() bool { return !l.largeCommand && l.block.Size() > schema.LargeBlockBytes }
+func (l *ledger) outgrown() bool {
+	return !l.largeCommand && l.scribe.EncodedSize() > schema.LargeBlockBytes
+}
 
 // savepoint is a state of the machine that RollBack can return to, until the client's command ends.
 type savepoint struct {
 	changes     writeset.Mark
-	block       posting.Savepoint
-	ids         int
+	block       scribe.Savepoint
 	lastPosting posting.Cursor
 }
 
 func (m *machine) save(s *savepoint) {
 	m.changes.Save(&s.changes)
-	m.ledger.block.Save(&s.block)
-	s.ids, s.lastPosting = len(m.ledger.ids), m.lastPosting
+	m.ledger.scribe.Save(&s.block)
+	s.lastPosting = m.lastPosting
 }
 
 func (m *machine) rollBack(to *savepoint) {
 	m.changes.RollBack(to.changes)
 	if l := m.ledger; l != nil {
-		l.block.RollBack(to.block)
-		l.ids, m.lastPosting = l.ids[:to.ids], to.lastPosting
+		l.scribe.RollBack(&to.block)
+		m.lastPosting = to.lastPosting
 	}
 }
 

@@ -114,8 +114,8 @@ func (m *machine) describeFromBlock(d *schema.Decision) {
 
 // findPostings leaves a decoder at the first posting of a record that points at its block, and reports whether it is still kept.
 func (m *machine) findPostings(d *schema.Decision, block *posting.Decoder) bool {
-	if l := m.ledger; l != nil && l.block.Header().First == d.Block {
-		l.block.Decode(block)
+	if l := m.ledger; l != nil && l.scribe.First() != 0 && l.scribe.First() == d.Block {
+		l.scribe.Open().Decode(block)
 	} else {
 		block.Reset(m.readFollowed(schema.BlockKey(d.Block)))
 	}

@@ -26,40 +26,53 @@ func (x *Executor) followPlan(c *Command, reply *Reply) bool {
 	if p == nil || p.step == 0 || x.noRoom != "" || x.bound.why != "" || x.importing {
 		return false
 	}
-	step := &x.table.plans.Steps[p.step-1]
-	x.login, x.meter.copied, x.meter.granted, x.resending.declared, x.ledger.largeCommand = c.Login, 0, 0, false, false
-	if step.Kind.EndsHold() {
-		return x.endPlannedHold(step, c.Body, reply)
+	l, step := x.ledger, &x.table.plans.Steps[p.step-1]
+	x.login, x.meter.copied, x.meter.granted, x.resending.declared, l.largeCommand, l.step = c.Login, 0, 0, false, false, p.step
+	var followed bool
+	switch id := x.table.hashes[step.Key].Link; step.Kind {
+	case plan.Hold:
+		followed = x.admitPlanned(step, id) && x.grantPlannedHold(step, id, reply)
+	case plan.Capture, plan.Release:
+		followed = x.endPlannedHold(step, id, reply)
+	default:
+		followed = x.admitPlanned(step, id) && x.payPlanned(step, id, reply)
 	}
-	t, id := x.table, x.table.hashes[step.Key].Link
-	if x.Overlay().Latest(id) != 0 || !step.IsNew && !t.isAbsent(step.Key) || !x.loadPlanned(step, c.Body) || x.admitLoaded(money.Leg{}).Refused() {
-		return false
-	}
-	number := x.begin(step.ID.In(c.Body), step.Memo.In(c.Body), step.Ref.In(c.Body))
-	if step.Kind == plan.Hold {
-		return x.grantPlannedHold(step, id, number, reply)
-	}
+	l.step = 0
+	return followed
+}
+
+// No step makes its block a large one: see ledger.outgrown. Besides its texts, it has at most two postings of 256 bytes.
+const _ = uint(schema.LargeBlockBytes - (posting.MostBytesPerWeight*posting.BlockWeight + plan.MostTextBytes + 2*256))
+
+// admitPlanned is admit for a step whose id must be new.
+func (x *Executor) admitPlanned(step *plan.Step, id overlay.Link) bool {
+	isNew := x.Overlay().Latest(id) == 0 && (step.IsNew || x.table.isAbsent(step.Key))
+	return isNew && x.loadPlanned(step) && !x.admitLoaded(money.Leg{}).Refused()
+}
+
+func (x *Executor) payPlanned(step *plan.Step, id overlay.Link, reply *Reply) bool {
+	l, number := x.ledger, x.beginWithoutTexts()
 	if x.debit(posting.Transfer, step.Amount).Refused() {
 		return false
 	}
-	l := x.ledger
-	payment := overlay.Payment{Arguments: p.arguments, Legs: 1, Verb: uint8(schema.VerbTransfer), Result: l.posting.From.Available, Number: number}
-	if step.Kind == plan.Post {
-		payment.Verb, payment.First, payment.Time = uint8(schema.VerbPost), step.Amount, l.posting.Cursor.Time
-		x.record = command.Receipt{Cursor: posting.Cursor{Time: payment.Time, Number: number}, Balance: payment.Result, Amount: step.Amount}.Append(x.record[:0])
-		*reply = Reply{Kind: command.KindReceipt, Text: x.record}
+	v := x.putPayment(id, step.KeyBytes(), number, l.posting.From.Available)
+	p := v.Payment()
+	if p.Arguments, p.Legs = x.prepared.arguments, 1; step.Kind == plan.Transfer {
+		p.Verb, *reply = uint8(schema.VerbTransfer), Integer(p.Result)
 	} else {
-		*reply = Integer(payment.Result)
+		p.Verb, p.First, p.Time = uint8(schema.VerbPost), step.Amount, l.posting.Cursor.Time
+		x.record = command.Receipt{Cursor: posting.Cursor{Time: p.Time, Number: number}, Balance: p.Result, Amount: p.First}.Append(x.record[:0])
+		*reply = Reply{Kind: command.KindReceipt, Text: x.record}
 	}
-	x.concludeUsualPayment(id, &payment)
+	l.scribe.ConcludeDrafts(v, logentry.ItemBytes(p.ForgetAt))
 	return true
 }
 
 // loadPlanned loads the accounts of a step into the next posting, and reports whether they exist. A release needs only the name of its payee.
-func (x *Executor) loadPlanned(step *plan.Step, texts []byte) bool {
+func (x *Executor) loadPlanned(step *plan.Step) bool {
 	l := x.ledger
 	exist := x.loadAccount(&step.From, &l.from, &l.posting.From) && (step.Kind == plan.Release || x.loadAccount(&step.To, &l.to, &l.posting.To))
-	l.posting.From.Name, l.posting.To.Name = step.From.Name.In(texts), step.To.Name.In(texts)
+	l.posting.From.Name, l.posting.To.Name = x.table.plans.Names(step)
 	return exist
 }
 
@@ -78,16 +91,16 @@ func (x *Executor) loadAccount(planned *plan.Account, hashes *overlay.Key, a *mo
 	return x.loadFound(t.wanted.Keys[planned.Key], latest, t.values[planned.Key], a)
 }
 
-func (x *Executor) grantPlannedHold(step *plan.Step, id overlay.Link, number uint64, reply *Reply) bool {
-	l := x.ledger
+func (x *Executor) grantPlannedHold(step *plan.Step, id overlay.Link, reply *Reply) bool {
+	l, number := x.ledger, x.beginWithoutTexts()
 	deadline, ok := x.deadlineAfter(step.Millis)
 	if !ok || x.format < format.Fifth || x.debit(posting.Hold, step.Amount).Refused() {
 		return false
 	}
 	p := &l.posting
 	x.noteHoldDue(deadline.Due())
-	x.putHold(id, step, &overlay.Hold{Result: p.From.Available, Deadline: int64(deadline), Number: number, Time: p.Cursor.Time, CountedOn: p.From.Limits.Day})
-	l.ids = logentry.AppendHoldItem(l.ids, logentry.IDPaidHold, x.prepared.arguments, deadline, false)
+	v := x.putHold(id, step, &overlay.Hold{Result: p.From.Available, Deadline: int64(deadline), Number: number, Time: p.Cursor.Time, CountedOn: p.From.Limits.Day})
+	l.scribe.ConcludeDrafts(v, logentry.ItemBytes(int64(deadline))+1)
 	*reply = Integer(p.From.Available)
 	return true
 }
@@ -100,13 +113,13 @@ func (x *Executor) isStillOpen(key uint32, number uint64) bool {
 	return latest == 0 || o.At(latest).Kind == overlay.KindHold && o.At(latest).Hold().Number == number
 }
 
-func (x *Executor) endPlannedHold(step *plan.Step, body []byte, reply *Reply) bool {
-	l, hold, form := x.ledger, &step.Open, x.table.plans.Form(step).Record
-	if !x.isStillOpen(step.Key, hold.Number) || x.isPast(hold.Deadline) || !x.loadPlanned(step, form) || l.posting.From.Held < hold.Amount {
+func (x *Executor) endPlannedHold(step *plan.Step, id overlay.Link, reply *Reply) bool {
+	l, hold := x.ledger, &step.Open
+	if !x.isStillOpen(step.Key, hold.Number) || x.isPast(hold.Deadline) || !x.loadPlanned(step) || l.posting.From.Held < hold.Amount {
 		return false
 	}
 	blanks := overlay.Hold{ForgetAt: x.forgetAt()}
-	number := x.begin(step.ID.In(body), step.Memo.In(form), step.Ref.In(form))
+	number := x.beginWithoutTexts()
 	if step.Kind == plan.Release {
 		x.postBack(hold, posting.Release, hold.Amount)
 		*reply = Integer(hold.Amount)
@@ -116,14 +129,13 @@ func (x *Executor) endPlannedHold(step *plan.Step, body []byte, reply *Reply) bo
 		}
 		blanks.Capture, *reply = number, Integer(step.Amount)
 	}
-	x.putHold(x.table.hashes[step.Key].Link, step, &blanks)
-	x.record = schema.AppendHold(x.record[:0], form, &blanks)
-	l.ids = logentry.AppendWholeItem(l.ids, x.record)
+	v := x.putHold(id, step, &blanks)
+	l.scribe.ConcludeDrafts(v, int(v.Hold().Bytes)) // which is generous enough for its framing
 	return true
 }
 
-func (x *Executor) putHold(id overlay.Link, step *plan.Step, blanks *overlay.Hold) {
-	keyBytes, form := 1+len(x.ledger.posting.ID), x.table.plans.Form(step)
-	x.meter.copied += keyBytes + len(form.Record)
-	x.changes.PutHold(id, keyBytes, form, blanks)
+func (x *Executor) putHold(id overlay.Link, step *plan.Step, blanks *overlay.Hold) *overlay.Version {
+	form := x.table.plans.Form(step)
+	x.meter.copied += step.KeyBytes() + len(form.Record)
+	return x.changes.PutHold(id, step.KeyBytes(), form, blanks)
 }

@@ -183,25 +183,23 @@ func (x *Executor) prefetch(cmds []Command) {
 	}
 	t.prefetchLists()
 	sum := touch(cmds)
-	for i := range cmds {
-		body := cmds[i].Body
-		sum += body[0] + body[len(body)/2] + body[len(body)-1]
-	}
 	links := make([]overlay.Link, 0, 4*prefetchedCommands)
 	for i := range cmds {
 		p := t.preparedFor(&cmds[i])
-		if p == nil {
+		if p != nil && p.step != 0 && t.plans.Steps[p.step-1].From.Known { // it reads neither its body nor a record
+			step := &t.plans.Steps[p.step-1]
+			links = append(links, t.hashes[step.Key].Link, t.hashes[step.From.Key].Link, t.hashes[step.To.Key].Link)
+			continue
+		}
+		body := cmds[i].Body
+		if sum += body[0] + body[len(body)/2] + body[len(body)-1]; p == nil {
 			continue
 		}
 		if p.written != 0 {
 			links = append(links, t.writtenHashes[p.written-1].Link)
 		}
-		known := false
-		if p.step != 0 {
-			known = t.plans.Steps[p.step-1].From.Known
-		}
 		for _, number := range t.needed[p.firstKey:p.endKey] {
-			if links = append(links, t.hashes[number].Link); !known && len(t.values[number]) > 0 {
+			if links = append(links, t.hashes[number].Link); len(t.values[number]) > 0 {
 				sum += t.values[number][0]
 			}
 		}
@@ -214,7 +212,7 @@ func (x *Executor) prefetch(cmds []Command) {
 func (t *Table) prefetchLists() {
 	if !t.isPrefetched {
 		t.isPrefetched = true
-		runtime.KeepAlive(touch(t.commands) + touch(t.needed) + touch(t.written) + touch(t.writtenHashes) + touch(t.hashes) + touch(t.plans.Steps) + touch(t.plans.Forms))
+		runtime.KeepAlive(touch(t.commands) + touch(t.needed) + touch(t.written) + touch(t.writtenHashes) + touch(t.hashes) + touch(t.plans.Steps))
 	}
 }
 

@@ -49,9 +49,12 @@ const (
 	sideLimits    = 1 << 7 // since format.Fifth
 )
 
-// BlockBytes is the size after which the executor ends a block, as soon as a client's command has ended.
+// BlockBytes is the usual size of a block. The executor ends one that has reached BlockWeight, as soon as a client's command has ended.
 // One large command, MULTI or script makes a larger block, of tens of MiB at the very worst.
-const BlockBytes = 4 << 10
+const (
+	BlockBytes  = 4 << 10
+	BlockWeight = BlockBytes * 9 / 8
+)
 
 // Header says which postings a block has.
 type Header struct {

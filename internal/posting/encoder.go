@@ -65,6 +65,49 @@ func (e *Encoder) First() uint64 { return e.header.First }
 // Size is the length of the unfinished block without its header.
 func (e *Encoder) Size() int { return len(e.body) }
 
+// A weight is about the length of an encoding, and is known without making it. So the executor can end a block that is not encoded yet.
+
+// MostBytesPerWeight bounds the encoding of postings by their weights, together with those of their commands.
+const MostBytesPerWeight = 3
+
+// Weight is that of what a command's first posting has more than the others.
+func (c *Command) Weight() int {
+	weight := 8 + len(c.ID) + (len(c.User)+2)/3 + len(c.Memo) + len(c.Ref)
+	if packID(new([packedIDBytes]byte), c.ID) != 0 {
+		weight -= len(c.ID) - packedIDBytes
+	}
+	if c.Link != NoLink {
+		weight += len(c.Other)
+	}
+	return weight
+}
+
+// Weight leaves out that of the posting's Command.
+func (p *Posting) Weight() int {
+	weight := 5 + (int(p.Asset().length)+2)/3 + len(p.To.Name)
+	if p.Kind.ChangesFrom() {
+		weight += len(p.From.Name) + p.From.weight()
+	}
+	if p.Kind.ChangesTo() {
+		weight += p.To.weight()
+	}
+	return weight
+}
+
+func (s *Side) weight() int {
+	weight := 5
+	if s.Held != 0 {
+		weight += 3
+	}
+	if s.Terms.Floor != 0 {
+		weight += 4
+	}
+	if s.Limits.Any() {
+		weight += 22
+	}
+	return weight
+}
+
 // Add appends a posting, which must follow the previous one of the block. The first posting of a block
 // must start a command. For one that does not, the Command and the time are those of the previous posting, and its Part is the next.
 func (e *Encoder) Add(p *Posting) {
@@ -230,12 +273,12 @@ func spelledAt(body []byte, offset uint64) (text []byte, end int) {
 	return body[start:end:end], end
 }
 
-// maxHeaderBytes bounds the encoding of a Header.
-const maxHeaderBytes = 5 * binary.MaxVarintLen64
+// MaxHeaderBytes bounds the encoding of a Header.
+const MaxHeaderBytes = 5 * binary.MaxVarintLen64
 
 // Block gives a copy of the unfinished block, which must not be empty.
 func (e *Encoder) Block() []byte {
-	return append(e.header.append(make([]byte, 0, maxHeaderBytes+len(e.body))), e.body...)
+	return append(e.header.append(make([]byte, 0, MaxHeaderBytes+len(e.body))), e.body...)
 }
 
 // Decode starts a decoder on the unfinished block, without copying it. What the decoder reads is valid until the encoder is used again.
@@ -246,6 +289,7 @@ func (e *Encoder) Finish() []byte {
 	block := e.Block()
 	e.previous = e.header.LastTime
 	e.body, e.encoderState, e.long = e.body[:0], encoderState{}, nil
+	clear(e.short[:]) // or a block's bytes could depend on which encoder made it
 	if cap(e.body) > 16*BlockBytes {
 		e.body = nil
 	}

@@ -48,6 +48,9 @@ func AppendHoldItem(b []byte, form IDForm, arguments schema.Fingerprint, deadlin
 	return b
 }
 
+// ItemBytes is the length of the item of a payment, or of IDHold, that ends with a number.
+func ItemBytes(number int64) int { return 1 + len(schema.Fingerprint{}) + command.IntBytes(number) }
+
 // AppendWholeItem appends an item of IDWhole.
 func AppendWholeItem(b, record []byte) []byte {
 	return codec.AppendBytes(append(b, byte(IDWhole)), record)

@@ -32,7 +32,8 @@ const (
 	KindRecord Kind = iota
 	KindAccount
 	KindPayment
-	KindHold // it has a Record too
+	KindHold  // it has a Record too
+	KindBlock // a KindRecord whose value has yet to be set: see Complete
 )
 
 // Account is the record of an account that a posting has changed.
@@ -90,7 +91,7 @@ func (v *Version) Payment() *Payment { return (*Payment)(unsafe.Pointer(&v.body)
 // Hold is for a version of KindHold.
 func (v *Version) Hold() *Hold { return (*Hold)(unsafe.Pointer(&v.body)) }
 
-func (v *Version) hasRecord() bool { return v.Kind == KindRecord || v.Kind == KindHold }
+func (v *Version) hasRecord() bool { return v.Kind == KindRecord || v.Kind >= KindHold }
 
 const (
 	segmentVersions = 256
@@ -142,7 +143,7 @@ func (o *Overlay) segmentOf(at Position) *segment {
 // At gives a version that has not been dropped.
 func (o *Overlay) At(at Position) *Version { return &o.segmentOf(at).versions[at%segmentVersions] }
 
-// RecordAt is for a version of KindRecord or KindHold. The pointer is valid until the next append.
+// RecordAt is for a version that has a Record. The pointer is valid until the next append.
 func (o *Overlay) RecordAt(at Position) *Record {
 	return &o.segmentOf(at).records[o.At(at).record]
 }
@@ -187,7 +188,7 @@ func (o *Overlay) Append(link Link, kind Kind) (v *Version, replaced Position) {
 	return v, replaced
 }
 
-// SetRecord is for the latest version, which must be of KindRecord or KindHold. The result is as that of RecordAt.
+// SetRecord is for the latest version, which must be of a kind that has a Record. The result is as that of RecordAt.
 func (o *Overlay) SetRecord(name, value []byte) *Record {
 	s := o.segmentOf(o.last)
 	s.versions[o.last%segmentVersions].record, s.records = uint16(len(s.records)), append(s.records, Record{})
@@ -210,6 +211,11 @@ func (o *Overlay) addSegment() {
 	} else {
 		o.segments = append(o.segments, segment{versions: new([segmentVersions]Version)})
 	}
+}
+
+// Complete makes a version of KindBlock one of KindRecord.
+func (o *Overlay) Complete(at Position, value []byte) {
+	o.At(at).Kind, o.RecordAt(at).Value, o.written = KindRecord, value, o.written+len(value)
 }
 
 // Release frees the value of a record that has been replaced for good, and takes it out of Written.

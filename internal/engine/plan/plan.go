@@ -5,9 +5,6 @@
 package plan
 
 import (
-	"bytes"
-	"math"
-
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/logclock"
 	"holdout/internal/engine/money"
@@ -30,20 +27,9 @@ const (
 // EndsHold reports whether the step was made from the record of an open hold.
 func (k Kind) EndsHold() bool { return k >= Capture }
 
-// Span is a text in the command's body or, for a step that ends a hold, in its form.
-type Span struct{ at, length uint16 }
-
-// In gives the text.
-func (s Span) In(texts []byte) []byte { return texts[s.at:][:s.length] }
-
-func spanOf(text, texts []byte) Span {
-	return Span{uint16(bytes.Index(texts, text)), uint16(len(text))}
-}
-
 // Account is one of a step's two.
 type Account struct {
-	Key  uint32 // its number in the batch's table
-	Name Span
+	Key uint32 // its number in the batch's table
 
 	// The rest is from its record in that table, if Known.
 	posting.Balances
@@ -58,9 +44,12 @@ type Step struct {
 	IsNew bool   // the table is known to have no record of its id
 	Key   uint32 // the number of its id in that table
 
-	ID        Span // always in the body
-	Memo, Ref Span
-	form      struct {
+	Weight uint16   // of its posting.Command
+	texts  struct { // which lie in this order
+		at                            uint32
+		from, to, id, user, memo, ref uint16
+	}
+	form struct {
 		at                  uint32
 		length, detailBytes uint16
 	}
@@ -89,13 +78,14 @@ func OpenHoldOf(d *schema.Decision) OpenHold {
 // Set is the steps of a batch. The zero value is empty.
 type Set struct {
 	Steps  []Step
-	Forms  []byte
+	texts  []byte
+	forms  []byte // apart from the texts, since the overlay keeps them
 	limits []posting.Limits
 }
 
 // Reserve makes room for the steps of some commands.
 func (s *Set) Reserve(cmds []command.Command) {
-	const usualFormBytes = 96
+	const usualTextBytes, usualFormBytes = 80, 112
 	steps, forms := 0, 0
 	for i := range cmds {
 		switch cmds[i].Code() {
@@ -105,25 +95,57 @@ func (s *Set) Reserve(cmds []command.Command) {
 			steps, forms = steps+1, forms+1
 		}
 	}
-	s.Steps, s.Forms = make([]Step, 0, steps), make([]byte, 0, forms*usualFormBytes)
+	s.Steps, s.texts, s.forms = make([]Step, 0, steps), make([]byte, 0, steps*usualTextBytes), make([]byte, 0, forms*usualFormBytes)
 }
 
 // Form is the record that a step of a hold writes.
 func (s *Set) Form(step *Step) schema.HoldForm {
 	end := step.form.at + uint32(step.form.length)
-	return schema.HoldForm{Record: s.Forms[step.form.at:end:end], DetailBytes: int(step.form.detailBytes)}
+	return schema.HoldForm{Record: s.forms[step.form.at:end:end], DetailBytes: int(step.form.detailBytes)}
 }
 
-func (s *Set) setForm(step *Step, d *schema.Decision) []byte {
-	at, detailBytes := len(s.Forms), 0
-	s.Forms, detailBytes = d.Append(s.Forms)
-	step.form.at, step.form.length, step.form.detailBytes = uint32(at), uint16(len(s.Forms)-at), uint16(detailBytes)
-	return s.Forms[at:]
+func (s *Set) setForm(step *Step, d *schema.Decision) {
+	at, detailBytes := len(s.forms), 0
+	s.forms, detailBytes = d.Append(s.forms)
+	step.form.at, step.form.length, step.form.detailBytes = uint32(at), uint16(len(s.forms)-at), uint16(detailBytes)
 }
 
-func (s *Set) add(kind Kind, key uint32, id, body []byte) *Step {
-	s.Steps = append(s.Steps, Step{Kind: kind, Key: key, ID: spanOf(id[1:], body)})
-	return &s.Steps[len(s.Steps)-1]
+// MostTextBytes bounds the body of a step's command, together with the record of any hold that it ends.
+const MostTextBytes = 1536
+
+// add copies the texts, so that nothing of a step lies in its command.
+func (s *Set) add(kind Kind, c *command.Command, id, from, to, memo, ref []byte) *Step {
+	s.Steps = append(s.Steps, Step{Kind: kind})
+	step, texts := &s.Steps[len(s.Steps)-1], posting.Command{ID: id[1:], User: c.Login.User(), Memo: memo, Ref: ref}
+	t := &step.texts
+	step.Weight, t.at = uint16(texts.Weight()), uint32(len(s.texts))
+	keep := func(text []byte) uint16 {
+		s.texts = append(s.texts, text...)
+		return uint16(len(text))
+	}
+	t.from, t.to, t.id, t.user, t.memo, t.ref = keep(from[1:]), keep(to[1:]), keep(texts.ID), keep(texts.User), keep(memo), keep(ref)
+	return step
+}
+
+// Names gives those of the accounts of a step.
+func (s *Set) Names(step *Step) (from, to []byte) {
+	t := &step.texts
+	names := s.texts[t.at:][:t.from+t.to]
+	return names[:t.from], names[t.from:]
+}
+
+// KeyBytes is the length of the key of the step's id.
+func (step *Step) KeyBytes() int { return 1 + int(step.texts.id) }
+
+// Describe sets the texts in a posting of a step.
+func (s *Set) Describe(step *Step, p *posting.Posting) {
+	t := &step.texts
+	rest := s.texts[t.at:]
+	next := func(length uint16) (text []byte) {
+		text, rest = rest[:length], rest[length:]
+		return text
+	}
+	p.From.Name, p.To.Name, p.ID, p.User, p.Memo, p.Ref = next(t.from), next(t.to), next(t.id), next(t.user), next(t.memo), next(t.ref)
 }
 
 // AddNew adds a step if a command is a payment of one fixed amount or a HOLD of one, and reports whether it did. keys has the numbers of those that the command names.
@@ -140,7 +162,7 @@ func (s *Set) AddNew(c *command.Command, arguments schema.Fingerprint, keys []ui
 		return false
 	}
 	var o command.Operation
-	if o.Open(c.Body); o.Flags&^command.FlagRef != 0 || o.Keys.Left != 3 || len(c.Body) > math.MaxInt16 {
+	if o.Open(c.Body); o.Flags&^command.FlagRef != 0 || o.Keys.Left != 3 || len(c.Body) > MostTextBytes {
 		return false
 	}
 	id, accounts, amounts := o.Keys.Bytes(), o.Keys, o.Numbers
@@ -148,9 +170,8 @@ func (s *Set) AddNew(c *command.Command, arguments schema.Fingerprint, keys []ui
 	if len(id) == 1 || amount <= 0 { // an empty id, ALL or nothing
 		return false
 	}
-	step := s.add(kind, keys[0], id, c.Body)
-	step.Amount, step.From.Key, step.To.Key = amount, keys[1], keys[2]
-	step.setTexts(c.Body, accounts.Bytes(), accounts.Bytes(), o.Memo(), o.Ref())
+	step := s.add(kind, c, id, accounts.Bytes(), accounts.Bytes(), o.Memo(), o.Ref())
+	step.Amount, step.Key, step.From.Key, step.To.Key = amount, keys[0], keys[1], keys[2]
 	if kind == Hold {
 		d := schema.Decision{State: schema.StateHeld, Amount: amount, Details: schema.Details{Described: true, User: c.Login.User(), CountsPaid: true}}
 		step.Millis = d.AskForHold(&o, arguments)
@@ -159,17 +180,13 @@ func (s *Set) AddNew(c *command.Command, arguments schema.Fingerprint, keys []ui
 	return true
 }
 
-func (step *Step) setTexts(texts, from, to, memo, ref []byte) {
-	step.From.Name, step.To.Name, step.Memo, step.Ref = spanOf(from[1:], texts), spanOf(to[1:], texts), spanOf(memo, texts), spanOf(ref, texts)
-}
-
 // AddEnd adds a step if a CAPTURE or a RELEASE would simply end a hold with a record, and reports whether it did.
 // keys has the numbers of the id, of the payer and, for a CAPTURE, of the payee. Names over so many bytes have a price, and are left to the executor.
 func (s *Set) AddEnd(c *command.Command, record []byte, keys []uint32, freeNameBytes int) bool {
 	var o command.Operation
 	o.Open(c.Body)
 	id := o.Keys.Bytes()
-	if !schema.IsOpenHold(id, record) || len(id) == 1 || c.Login.HasScope() || len(record) > math.MaxInt16 {
+	if !schema.IsOpenHold(id, record) || len(id) == 1 || c.Login.HasScope() || len(c.Body)+len(record) > MostTextBytes {
 		return false
 	}
 	var d schema.Decision
@@ -184,9 +201,9 @@ func (s *Set) AddEnd(c *command.Command, record []byte, keys []uint32, freeNameB
 			return false
 		}
 	}
-	step := s.add(kind, keys[0], id, c.Body)
-	step.Amount, step.Open, step.From.Key, step.To.Key = d.Captured, OpenHoldOf(&d), keys[1], payee
-	step.setTexts(s.setForm(step, &d), d.From, d.To, d.Memo, d.Ref)
+	step := s.add(kind, c, id, d.From, d.To, d.Memo, d.Ref)
+	step.Amount, step.Open, step.Key, step.From.Key, step.To.Key = d.Captured, OpenHoldOf(&d), keys[0], keys[1], payee
+	s.setForm(step, &d)
 	return true
 }
 

@@ -14,11 +14,14 @@ type HoldForm struct {
 	DetailBytes int
 }
 
+// Arguments are those of the HOLD.
+func (f HoldForm) Arguments() Fingerprint { return Fingerprint(f.Record[1:]) }
+
 // Size gives the length of the filled record without its details, and a bound on the length of those.
 func (f HoldForm) Size(blanks *overlay.Hold) (headBytes, detailBytes int) {
 	const mostAdded = 3 * binary.MaxVarintLen64
 	headBytes = len(f.Record) - f.DetailBytes
-	if State(f.Record[0]) == StateHeld {
+	if blanks.ForgetAt == 0 { // it is open
 		return headBytes + command.IntBytes(blanks.Result) - 1 + command.IntBytes(blanks.Deadline) - 1, f.DetailBytes + mostAdded
 	}
 	return headBytes + command.IntBytes(blanks.ForgetAt) - 1, f.DetailBytes + mostAdded

@@ -11,6 +11,7 @@ import (
 	"holdout/internal/engine/money"
 	"holdout/internal/engine/overlay"
 	"holdout/internal/engine/schema"
+	"holdout/internal/engine/scribe"
 	"holdout/internal/posting"
 )
 
@@ -21,11 +22,17 @@ type Set struct {
 	Start    overlay.Position   // the last version before this entry
 	records  []overlay.Position // this entry's versions of overlay.KindRecord, but for the implied ones
 	replaced []overlay.Position // this entry's large records that the running command has replaced
+	blocks   []draftedBlock     // this entry's versions of overlay.KindBlock
 	Arena    arena.Arena
 
 	Size     int // bounds the encoding of the effects
 	free     int // the part of size that does not count towards MaxLogBytes
 	Explicit int // bounds the part of size that the log will carry; it counts the writes that were replaced or undone too
+}
+
+type draftedBlock struct {
+	at    overlay.Position
+	block *scribe.Block
 }
 
 // Mark is a state of changes that RollBack can return to, until the next commit.
@@ -47,6 +54,23 @@ func (c *Set) Put(key []byte, hashes overlay.Key, value []byte, due logclock.Tim
 	}
 }
 
+// PutBlock is Put for a block of some weight that may not be encoded yet. No mark may be in use.
+func (c *Set) PutBlock(key []byte, hashes overlay.Key, block *scribe.Block, weight int) {
+	c.append(c.Overlay.LinkOf(hashes), overlay.KindBlock, len(key), posting.MostBytesPerWeight*weight+posting.MaxHeaderBytes, 0)
+	c.Overlay.SetRecord(c.Arena.Clone(key), nil)
+	c.records, c.Explicit = append(c.records, c.Overlay.Last()), c.Explicit+logentry.EffectOverhead+len(key)+weight
+	c.blocks = append(c.blocks, draftedBlock{c.Overlay.Last(), block})
+}
+
+// CompleteBlocks gives those blocks their values. It must come before the entry's effects are listed.
+func (c *Set) CompleteBlocks() {
+	for _, b := range c.blocks {
+		c.Overlay.Complete(b.at, b.block.Data())
+	}
+	clear(c.blocks)
+	c.blocks = c.blocks[:0]
+}
+
 // TypedFreeBytes is about what the ledger adds to the record of an account or a payment. The log never carries those bytes.
 const TypedFreeBytes = 12
 
@@ -56,11 +80,13 @@ func (c *Set) PutTyped(link overlay.Link, kind overlay.Kind, keyBytes, chargedBy
 }
 
 // PutHold is put for the implied record of a hold, as a form and the numbers that it leaves blank. Neither is copied.
-func (c *Set) PutHold(link overlay.Link, keyBytes int, form schema.HoldForm, blanks *overlay.Hold) {
+func (c *Set) PutHold(link overlay.Link, keyBytes int, form schema.HoldForm, blanks *overlay.Hold) *overlay.Version {
 	charged, details := form.Size(blanks)
-	h := c.append(link, overlay.KindHold, keyBytes, charged+details, details).Hold()
+	v := c.append(link, overlay.KindHold, keyBytes, charged+details, details)
+	h := v.Hold()
 	*h = *blanks
 	h.Bytes, c.Overlay.SetRecord(nil, form.Record).Free = int32(charged+details), int32(details)
+	return v
 }
 
 // append adds a version, and counts it in the place of any that its key has in this entry.
@@ -107,6 +133,8 @@ func (c *Set) RecordAt(at overlay.Position) []byte {
 		return c.Arena.Clone(record)
 	case overlay.KindHold:
 		return c.Arena.Clone(schema.AppendHold(space[:0], c.Overlay.RecordAt(at).Value, v.Hold()))
+	case overlay.KindBlock:
+		c.CompleteBlocks()
 	}
 	return c.Overlay.RecordAt(at).Value
 }
