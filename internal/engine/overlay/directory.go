@@ -39,9 +39,10 @@ const (
 type shard struct {
 	sync.Mutex
 	entries []entry  // the first is never used
-	free    []uint32 // the entries that slots lacks and has room for, lowest last
+	free    []uint32 // the entries that slots lacks and has room for, last first
+	hand    int      // the entry after the last that was freed
 	slots   []slot   // a hash table with linear probing, a power of two long
-	_       [48]byte // keeps the locks in different cache lines
+	_       [40]byte // keeps the locks in different cache lines
 }
 
 type entry struct {
@@ -89,7 +90,8 @@ func (d *Directory) link(key Key, lease Lease) Link {
 	return Link(shardOf(key)<<entryBits | number)
 }
 
-// collect frees the entries whose leases have expired. They are given out again in rising order, so that the links of one batch lie close together.
+// collect frees the entries whose leases have expired. They are given out again in turn, as by the hand of a clock. Most that
+// it comes to are free by then, so the new links of a batch lie close together, and so do their heads.
 func (s *shard) collect(expired Lease) {
 	live, end := 0, 1
 	for number := range s.entries {
@@ -100,7 +102,8 @@ func (s *shard) collect(expired Lease) {
 		}
 	}
 	wanted := max(leastFree, live/2, end/8) // so that each new key pays for a constant part of this work
-	if end = max(end, 1+live+wanted); end > cap(s.entries) || end < cap(s.entries)/4 {
+	lap := 1 + live + wanted + live/4
+	if end = max(end, lap); end > cap(s.entries) || end < cap(s.entries)/4 {
 		s.entries = append(make([]entry, 0, end+end/8), s.entries[:min(end, len(s.entries))]...)
 		s.free = nil
 	}
@@ -119,8 +122,17 @@ func (s *shard) collect(expired Lease) {
 				i++
 			}
 			s.slots[i&mask] = markOf(Key{Keyed: e.keyed}) | slot(number)
-		} else if len(s.free) < wanted {
-			s.free = append(s.free, uint32(number))
+		}
+	}
+	if end < 2*lap { // or else the higher entries are left to expire, and are then cut off
+		lap = end
+	}
+	for ; len(s.free) < wanted; s.hand++ {
+		if s.hand == 0 || s.hand >= lap {
+			s.hand = 1
+		}
+		if s.entries[s.hand].lease == 0 {
+			s.free = append(s.free, uint32(s.hand))
 		}
 	}
 	slices.Reverse(s.free)

@@ -1,12 +1,15 @@
 package sequencer
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"runtime/pprof"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +29,7 @@ const (
 	mixBatches          = 10_000
 	mixCommandsPerBatch = 400
 	mixBatchesPerEntry  = 4
+	mixListers          = 3
 
 	mixQueued        = 200
 	mixReleasedAfter = 100
@@ -34,7 +38,7 @@ const (
 	mixLookedUpAfter = 3000
 )
 
-// busyLeader has the three goroutines that a leader's writes pass through, with real resident tables.
+// busyLeader has the goroutines that a leader's writes pass through, with real resident tables.
 // Its stores answer at once, and know every id as a hold that has ended.
 type busyLeader struct {
 	*stream
@@ -44,8 +48,9 @@ type busyLeader struct {
 	proposed  [][]byte // the entries that are not yet released
 	answers   []*wire.Fetched
 
-	listing, running, expanding, applying time.Duration
-	mostOverlayBytes                      int
+	listing                      atomic.Int64
+	running, expanding, applying time.Duration
+	mostOverlayBytes             int
 }
 
 func (l *busyLeader) Propose(data []byte) (logpos.Index, error) {
@@ -93,35 +98,59 @@ func newBusyLeader(b *testing.B) *busyLeader {
 }
 
 // frames encodes so many batches. line gives the commands by their numbers.
-func (l *busyLeader) frames(batches int, line func(n int) string) (frames [][]byte) {
-	lines := make([]string, mixCommandsPerBatch)
-	for number := range batches {
-		for i := range lines {
-			lines[i] = line(number*mixCommandsPerBatch + i)
-		}
-		batch := l.batch(lines...)
-		batch.Confirmed = batch.Number - min(batch.Number, mixQueued+mixStoredAfter)
-		for i, c := range batch.Commands {
-			batch.Commands[i] = c.Chained(uint64(1 + i/64))
-		}
-		frames = append(frames, wire.Encode(batch))
+func (l *busyLeader) frames(batches int, line func(n int) string) [][]byte {
+	frames, first := make([][]byte, batches), l.sent+1
+	l.sent += uint64(batches)
+	var makers sync.WaitGroup
+	for maker := range runtime.GOMAXPROCS(0) {
+		makers.Go(func() {
+			for number := maker; number < batches; number += runtime.GOMAXPROCS(0) {
+				batch := &wire.Batch{Stream: l.id, Number: first + uint64(number), Commands: make([]engine.Command, mixCommandsPerBatch)}
+				batch.Confirmed = batch.Number - min(batch.Number, mixQueued+mixStoredAfter)
+				for i := range batch.Commands {
+					c, _ := engine.Parse(bytes.Fields([]byte(line(number*mixCommandsPerBatch + i))))
+					batch.Commands[i] = c.Chained(uint64(1 + i/64))
+				}
+				frames[number] = wire.Encode(batch)
+			}
+		})
 	}
+	makers.Wait()
 	return frames
 }
 
-// usualMix gives commands in about the proportions of `holdout bench`.
-func usualMix(n int) string {
+// mix is a variant of the usual one.
+type mix struct {
+	refsAndLimits bool
+	hotPayee      bool // one account gets all payments, where otherwise ten get a fifth
+}
+
+func (m mix) open(n int) string {
+	if m.refsAndLimits {
+		return fmt.Sprintf("OPEN bench:%d 1000000 DAILY 900000 MONTHLY 9000000 CEILING 900000000000", n)
+	}
+	return fmt.Sprintf("OPEN bench:%d 1000000", n)
+}
+
+// line gives commands in about the proportions of `holdout bench`.
+func (m mix) line(n int) string {
 	id := func(batchesAgo, placesBefore int) string {
 		dice := rand.NewPCG(uint64(n-batchesAgo*mixCommandsPerBatch-placesBefore), 0)
 		return fmt.Sprintf("%016x%016x", dice.Uint64(), dice.Uint64())
 	}
 	payer, payee := 10+rand.IntN(mixAccounts/2-10), mixAccounts/2+rand.IntN(mixAccounts/2)
-	if rand.IntN(5) == 0 {
+	if m.hotPayee {
+		payee = 0
+	} else if rand.IntN(5) == 0 {
 		payee %= 10
+	}
+	var ref string
+	if m.refsAndLimits {
+		ref = " REF " + id(0, 0)
 	}
 	switch place := n % 100; {
 	case place%6 == 0:
-		return fmt.Sprintf("HOLD %s bench:%d bench:%d 50 EX 600", id(0, 0), payer, payee)
+		return fmt.Sprintf("HOLD %s bench:%d bench:%d 50 EX 600%s", id(0, 0), payer, payee, ref)
 	case place == 1 || place == 49:
 		return "LOOKUP " + id(mixLookedUpAfter, -6+1)
 	case place%30 == 7:
@@ -132,27 +161,38 @@ func usualMix(n int) string {
 		return "CAPTURE " + id(mixSettledAfter, 1)
 	case place%18 == 14:
 		return fmt.Sprintf("SET key:%d %d", rand.IntN(100_000), n)
+	case m.refsAndLimits:
+		return fmt.Sprintf("POST %s%s LEGS bench:%d bench:%d 50", id(0, 0), ref, payer, payee)
 	}
 	return fmt.Sprintf("TRANSFER %s bench:%d bench:%d 50", id(0, 0), payer, payee)
 }
 
-func (l *busyLeader) listAll(frames [][]byte, listed chan<- []*Listed) {
+// listAll lists the batches of several entries side by side, as the log does, so that the executor never waits for them.
+func (l *busyLeader) listAll(frames [][]byte, listed chan<- chan []*Listed) {
 	defer close(listed)
+	underWay := make(chan struct{}, mixListers)
 	for some := range slices.Chunk(frames, mixBatchesPerEntry) {
-		began := time.Now()
-		var batches []*Listed
-		for _, frame := range some {
-			decoded, _ := wire.Decode(slices.Clone(frame))
-			batch := List(decoded.(*wire.Batch), l.cluster.HashSecret)
-			batch.LookUp(l.tables, 0, cluster.PartitionSet{})
-			batch.Link(l.seq.Directory())
-			batches = append(batches, batch)
-		}
-		l.listing += time.Since(began)
-		listed <- batches
+		done := make(chan []*Listed, 1)
+		listed <- done
+		underWay <- struct{}{}
+		go func() {
+			began := time.Now()
+			var batches []*Listed
+			for _, frame := range some {
+				decoded, _ := wire.Decode(slices.Clone(frame))
+				batch := List(decoded.(*wire.Batch), l.cluster.HashSecret)
+				batch.LookUp(l.tables, 0, cluster.PartitionSet{})
+				batch.Link(l.seq.Directory())
+				batches = append(batches, batch)
+			}
+			l.listing.Add(int64(time.Since(began)))
+			<-underWay
+			done <- batches
+		}()
 	}
 }
 
+// applyAll is slower than the executor, whose time leaves out the waits for it.
 func (l *busyLeader) applyAll(released <-chan []byte) {
 	var records expanded.Records
 	for data := range released {
@@ -181,12 +221,14 @@ func (l *busyLeader) step(batches []*Listed, now Conditions) {
 }
 
 func (l *busyLeader) run(frames [][]byte) {
-	l.listing, l.running, l.expanding, l.applying, l.mostOverlayBytes = 0, 0, 0, 0, 0
-	listed, released := make(chan []*Listed, mixQueued/mixBatchesPerEntry), make(chan []byte, len(frames))
+	l.listing.Store(0)
+	l.running, l.expanding, l.applying, l.mostOverlayBytes = 0, 0, 0, 0
+	listed, released := make(chan chan []*Listed, mixQueued/mixBatchesPerEntry), make(chan []byte, mixQueued/mixBatchesPerEntry/4)
 	var others sync.WaitGroup
 	others.Go(func() { l.listAll(frames, listed) })
 	others.Go(func() { l.applyAll(released) })
-	for batches := range listed {
+	for next := range listed {
+		batches := <-next
 		for ; len(l.proposed) > mixReleasedAfter/mixBatchesPerEntry; l.proposed = l.proposed[1:] {
 			released <- l.proposed[0]
 			l.released++
@@ -203,12 +245,17 @@ func (l *busyLeader) run(frames [][]byte) {
 
 // BenchmarkTheUsualMix reports the time that a write takes on each goroutine of a busy leader, including its waits for locks.
 // Unlike BenchmarkTransfers, it has holds, real resident tables, and an overlay and a queue that no cache of the processor holds.
-// Run it with -benchtime 1x.
-func BenchmarkTheUsualMix(b *testing.B) {
+// Run it with -benchtime 1x, on eight cores or more.
+func BenchmarkTheUsualMix(b *testing.B) { mix{}.benchmark(b) }
+
+func BenchmarkTheMixWithRefsAndLimits(b *testing.B) { mix{refsAndLimits: true}.benchmark(b) }
+func BenchmarkTheMixWithAHotPayee(b *testing.B)     { mix{hotPayee: true}.benchmark(b) }
+
+func (m mix) benchmark(b *testing.B) {
 	for b.Loop() {
 		l := newBusyLeader(b)
-		l.run(l.frames(mixAccounts/mixCommandsPerBatch, func(n int) string { return fmt.Sprintf("OPEN bench:%d 1000000", n) }))
-		l.measure(b, l.frames(mixBatches, usualMix))
+		l.run(l.frames(mixAccounts/mixCommandsPerBatch, m.open))
+		l.measure(b, l.frames(mixBatches, m.line))
 		l.tables.Reset(logpos.Position{})
 	}
 }
@@ -216,7 +263,7 @@ func BenchmarkTheUsualMix(b *testing.B) {
 // measure labels its goroutines, so that `go tool pprof -tagfocus measured` leaves out the preparations.
 func (l *busyLeader) measure(b *testing.B, frames [][]byte) {
 	pprof.Do(b.Context(), pprof.Labels("phase", "measured"), func(context.Context) { l.run(frames) })
-	for unit, spent := range map[string]time.Duration{"ns/list": l.listing, "ns/run": l.running, "ns/expand": l.expanding, "ns/apply": l.applying} {
+	for unit, spent := range map[string]time.Duration{"ns/list": time.Duration(l.listing.Load()), "ns/run": l.running, "ns/expand": l.expanding, "ns/apply": l.applying} {
 		b.ReportMetric(float64(spent)/(mixBatches*mixCommandsPerBatch), unit)
 	}
 	b.ReportMetric(float64(l.mostOverlayBytes>>20), "MiB-overlay")
