@@ -3,6 +3,7 @@ package engine
 import (
 	"encoding/binary"
 	"strconv"
+	"unsafe"
 
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/money"
@@ -119,11 +120,14 @@ func moneyOf(a *money.Account) fieldList {
 // fieldList builds the pairs of a reply in which all values are strings, as in a Redis hash.
 type fieldList []Reply
 
+// bytes shares the memory of the name, as no reply's text is ever changed.
 func (l *fieldList) bytes(name string, value []byte) {
-	*l = append(*l, Bulk([]byte(name)), Bulk(value))
+	*l = append(*l, Bulk(unsafe.Slice(unsafe.StringData(name), len(name))), Bulk(value))
 }
-func (l *fieldList) text(name, value string)     { l.bytes(name, []byte(value)) }
-func (l *fieldList) number(name string, n int64) { l.bytes(name, strconv.AppendInt(nil, n, 10)) }
+func (l *fieldList) text(name, value string) { l.bytes(name, []byte(value)) }
+func (l *fieldList) number(name string, n int64) {
+	l.bytes(name, strconv.AppendInt(make([]byte, 0, 24), n, 10))
+}
 
 // ACCOUNT with AT is answered from postings, outside the machine. Its answer travels as the account's record, with the balances of the moment.
 

@@ -32,7 +32,7 @@ func Named(cmds []Command) *Table {
 // MissingForBatch is Missing for RunBatch. A batch that is Early gets the keys
 // of its commands too, so that they can be fetched while it waits.
 func MissingForBatch(b Batch, view View) [][]byte {
-	s := shortfall{view: view}
+	s := shortfall{view: view, follows: true}
 	key := schema.StreamKey(b.Stream)
 	record, fetched := s.need(key)
 	stream := schema.DecodeStream(key, record)
@@ -85,6 +85,8 @@ type shortfall struct {
 
 	preparing *Table // unless it is nil, it stands in for both, and notes every key that is needed
 
+	follows bool // a view that is a Table may note what it lists, since the caller will fetch that
+
 	// For Lacks, which wants no list.
 	unlisted, found bool
 	visit           func(key []byte)
@@ -108,13 +110,27 @@ func (s *shortfall) need(key []byte) (record []byte, fetched bool) {
 }
 
 func (s *shortfall) commands(cmds []Command) {
-	x, isExecutor := s.view.(*Executor)
 	for i := range cmds {
-		if isExecutor && i%prefetchedCommands == 0 {
-			x.prefetch(cmds[i:min(i+prefetchedCommands, len(cmds))])
-		}
 		s.command(&cmds[i])
 	}
+}
+
+// follow lists what a command lacks by the records that have come since it was prepared, and brings its preparation
+// up to date, so that nobody need decode those again. It reports false if the table cannot tell.
+func (s *shortfall) follow(t *Table, c *Command) bool {
+	p := t.preparedFor(c)
+	if p == nil || !p.follows || !p.followed && !t.canFollow(p) {
+		return false
+	}
+	if !p.followed {
+		t.follow(c, p)
+	}
+	for _, number := range t.needed[p.firstKey:p.endKey] {
+		if !t.fetched[number] {
+			s.missing.Add(t.wanted.Keys[number])
+		}
+	}
+	return true
 }
 
 func (s *shortfall) command(c *Command) {
@@ -124,7 +140,7 @@ func (s *shortfall) command(c *Command) {
 			return
 		}
 	case *Table:
-		if view.completePreparation(c) != nil {
+		if view.completePreparation(c) != nil || s.follows && s.follow(view, c) {
 			return
 		}
 	}

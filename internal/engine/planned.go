@@ -29,7 +29,7 @@ func (x *Executor) followPlan(c *Command, reply *Reply) bool {
 	l, step := x.ledger, &x.table.plans.Steps[p.step-1]
 	x.login, x.meter.copied, x.meter.granted, x.resending.declared, l.largeCommand, l.step = c.Login, 0, 0, false, false, p.step
 	var followed bool
-	switch id := x.table.hashes[step.Key].Link; step.Kind {
+	switch id := x.table.links[step.Key]; step.Kind {
 	case plan.Hold:
 		followed = x.admitPlanned(step, id) && x.grantPlannedHold(step, id, reply)
 	case plan.Capture, plan.Release:
@@ -79,9 +79,9 @@ func (x *Executor) loadPlanned(step *plan.Step) bool {
 // loadAccount also reports false if the record has not been fetched.
 func (x *Executor) loadAccount(planned *plan.Account, hashes *overlay.Key, a *money.Account) bool {
 	t, o := x.table, x.Overlay()
-	*hashes = t.hashes[planned.Key]
+	hashes.Link = t.links[planned.Key] // which is all that a write needs
 	latest := o.Latest(hashes.Link)
-	if latest == 0 && planned.Known {
+	if latest == 0 && planned.IsKnown() {
 		t.plans.Load(planned, a)
 		return true
 	}
@@ -93,7 +93,7 @@ func (x *Executor) loadAccount(planned *plan.Account, hashes *overlay.Key, a *mo
 
 func (x *Executor) grantPlannedHold(step *plan.Step, id overlay.Link, reply *Reply) bool {
 	l, number := x.ledger, x.beginWithoutTexts()
-	deadline, ok := x.deadlineAfter(step.Millis)
+	deadline, ok := x.deadlineAfter(x.table.plans.HoldOf(step).Millis)
 	if !ok || x.format < format.Fifth || x.debit(posting.Hold, step.Amount).Refused() {
 		return false
 	}
@@ -109,12 +109,12 @@ func (x *Executor) grantPlannedHold(step *plan.Step, id overlay.Link, reply *Rep
 // The overlay often has the grant too, because it keeps all that the slowest store lacks. Nothing has followed the latest version, so the table's record is then that grant.
 func (x *Executor) isStillOpen(key uint32, number uint64) bool {
 	o := x.Overlay()
-	latest := o.Latest(x.table.hashes[key].Link)
+	latest := o.Latest(x.table.links[key])
 	return latest == 0 || o.At(latest).Kind == overlay.KindHold && o.At(latest).Hold().Number == number
 }
 
 func (x *Executor) endPlannedHold(step *plan.Step, id overlay.Link, reply *Reply) bool {
-	l, hold := x.ledger, &step.Open
+	l, hold := x.ledger, &x.table.plans.HoldOf(step).Open
 	if !x.isStillOpen(step.Key, hold.Number) || x.isPast(hold.Deadline) || !x.loadPlanned(step) || l.posting.From.Held < hold.Amount {
 		return false
 	}

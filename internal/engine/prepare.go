@@ -36,18 +36,18 @@ type preparedCommand struct {
 func (b Batch) Prepare(secret keyhash.Secret) *Table {
 	t := tableFor(b.Commands)
 	t.secret, t.prepared, t.hashes = secret, true, make([]overlay.Key, 0, cap(t.wanted.Keys))
-	t.plans.Reserve(b.Commands)
+	t.plans = plan.NewSet(b.Commands)
 	t.Want(schema.StreamKey(b.Stream))
-	t.commands = make([]preparedCommand, len(b.Commands))
+	t.batch, t.commands, t.unplanned = b.Commands, make([]preparedCommand, len(b.Commands)), make([]uint32, len(b.Commands))
 	for i := range b.Commands {
 		c, p := &b.Commands[i], &t.commands[i]
-		c.Index, p.body, p.follows = uint32(i), &c.Body[0], c.MayFollow()
+		t.unplanned[i], c.Index, p.body, p.follows = uint32(i), uint32(i), &c.Body[0], c.MayFollow()
 		if command.Opcode(c.Body[0]).Ids() > 0 {
 			p.arguments = schema.FingerprintOf(secret, c.Body)
 		}
 		if t.listNeeded(c, p); c.Code() == command.OpSet && p.firstKey == p.endKey {
 			t.listWritten(c, p)
-		} else if t.plans.AddNew(c, p.arguments, t.needed[p.firstKey:]) {
+		} else if i < MaxBatchCommands && t.plans.AddNew(c, p.arguments, t.needed[p.firstKey:]) {
 			p.step = uint16(len(t.plans.Steps))
 		}
 	}
@@ -84,33 +84,47 @@ func (t *Table) listWritten(c *Command, p *preparedCommand) {
 func (t *Table) Follow(cmds []Command) {
 	for i := range cmds {
 		if p := t.preparedFor(&cmds[i]); p != nil && p.follows {
-			p.followed = true
-			for _, number := range t.needed[p.firstKey:p.endKey] {
-				p.followed = p.followed && (t.fetched[number] || t.wanted.Keys[number][0] != NamespaceID && t.wanted.Keys[number][0] != stored.CitationNamespace)
-			}
-			t.listNeeded(&cmds[i], p)
+			t.follow(&cmds[i], p)
 		}
 	}
 }
 
+func (t *Table) follow(c *Command, p *preparedCommand) {
+	p.followed = t.canFollow(p)
+	t.listNeeded(c, p)
+}
+
+// canFollow reports whether the table has each record by which a command may need further keys.
+func (t *Table) canFollow(p *preparedCommand) bool {
+	return !slices.ContainsFunc(t.needed[p.firstKey:p.endKey], func(number uint32) bool {
+		return !t.fetched[number] && (t.wanted.Keys[number][0] == NamespaceID || t.wanted.Keys[number][0] == stored.CitationNamespace)
+	})
+}
+
 // Plan lets the steps of the table's batch use the records that the table has, and adds those that end holds. It comes after Follow, and at most once.
-func (t *Table) Plan(cmds []Command) {
-	for i := range cmds {
-		c := &cmds[i]
+func (t *Table) Plan() {
+	t.unplanned = t.unplanned[:0]
+	for i := range t.batch {
+		c := &t.batch[i]
 		p := t.preparedFor(c)
 		if p == nil {
 			continue
 		}
-		if code := c.Code(); p.followed && (code == command.OpCapture || code == command.OpRelease) {
+		if code := c.Code(); p.followed && i < MaxBatchCommands && (code == command.OpCapture || code == command.OpRelease) {
 			if keys := t.needed[p.firstKey:p.endKey]; t.plans.AddEnd(c, t.values[keys[0]], keys, usualNameBytes) {
 				p.step = uint16(len(t.plans.Steps))
 			}
 		}
-		if p.step != 0 {
+		if p.step == 0 {
+			t.unplanned = append(t.unplanned, uint32(i))
+		} else {
 			step := &t.plans.Steps[p.step-1]
 			step.IsNew = t.isAbsent(step.Key)
 			if t.plans.Know(&step.From, t.wanted.Keys[step.From.Key], t.values[step.From.Key]); step.Kind != plan.Release {
 				t.plans.Know(&step.To, t.wanted.Keys[step.To.Key], t.values[step.To.Key])
+			}
+			if !step.From.IsKnown() || !step.To.IsKnown() && step.Kind != plan.Release {
+				t.unplanned = append(t.unplanned, uint32(i))
 			}
 		}
 	}
@@ -144,7 +158,7 @@ func (x *Executor) isReady(c *Command) bool {
 		return p != nil
 	}
 	if p.step != 0 {
-		if step := &t.plans.Steps[p.step-1]; step.Kind.EndsHold() && x.isStillOpen(step.Key, step.Open.Number) {
+		if step := &t.plans.Steps[p.step-1]; step.Kind.EndsHold() && x.isStillOpen(step.Key, t.plans.HoldOf(step).Open.Number) {
 			return true
 		}
 	}
@@ -170,50 +184,36 @@ func (m *machine) usePreparation(c *Command) {
 	}
 }
 
-// prefetchedCommands is how many commands are prefetched together. Each step of that waits for memory at least once,
-// so more are cheaper, as long as their lines and pages stay in the caches of the core.
-const prefetchedCommands = 128
-
-// prefetch loads what some consecutive commands of the table's batch will read, which other cores wrote some time ago.
+// prefetchTable loads what the commands of a table will read, which other cores wrote some time ago, the first time that the table is shown.
 // It changes nothing. The loads of each loop do not depend on each other, so the processor waits for many at a time.
-func (x *Executor) prefetch(cmds []Command) {
-	t := x.table
-	if t == nil {
+func (x *Executor) prefetchTable(t *Table) {
+	if t.isPrefetched {
 		return
 	}
-	t.prefetchLists()
-	sum := touch(cmds)
-	links := make([]overlay.Link, 0, 4*prefetchedCommands)
-	for i := range cmds {
-		p := t.preparedFor(&cmds[i])
-		if p != nil && p.step != 0 && t.plans.Steps[p.step-1].From.Known { // it reads neither its body nor a record
-			step := &t.plans.Steps[p.step-1]
-			links = append(links, t.hashes[step.Key].Link, t.hashes[step.From.Key].Link, t.hashes[step.To.Key].Link)
-			continue
-		}
-		body := cmds[i].Body
-		if sum += body[0] + body[len(body)/2] + body[len(body)-1]; p == nil {
-			continue
-		}
-		if p.written != 0 {
-			links = append(links, t.writtenHashes[p.written-1].Link)
-		}
-		for _, number := range t.needed[p.firstKey:p.endKey] {
-			if links = append(links, t.hashes[number].Link); len(t.values[number]) > 0 {
+	t.isPrefetched = true
+	holds, limits := t.plans.Lists()
+	sum := touch(t.batch) + touch(t.commands) + touch(t.plans.Steps) + touch(holds) + touch(limits) + touch(t.links) + touch(t.writtenHashes) + touch(t.written) + touch(t.unplanned)
+	x.Overlay().Prefetch(t.links)
+	if t.commands == nil {
+		return
+	}
+	var links [256]overlay.Link
+	for i := range min(len(t.writtenHashes), len(links)) {
+		links[i] = t.writtenHashes[i].Link
+	}
+	x.Overlay().Prefetch(links[:min(len(t.writtenHashes), len(links))])
+	for _, index := range t.unplanned {
+		body := t.batch[index].Body
+		sum += body[0] + body[len(body)/2] + body[len(body)-1]
+	}
+	for _, index := range t.unplanned {
+		for _, number := range t.needed[t.commands[index].firstKey:t.commands[index].endKey] {
+			if sum += byte(len(t.wanted.Keys[number])) + byte(t.hashes[number].Hash); len(t.values[number]) > 0 {
 				sum += t.values[number][0]
 			}
 		}
 	}
-	x.changes.Overlay.Prefetch(links)
 	runtime.KeepAlive(sum)
-}
-
-// prefetchLists loads the lists of the table that every command uses, the first time that the executor does.
-func (t *Table) prefetchLists() {
-	if !t.isPrefetched {
-		t.isPrefetched = true
-		runtime.KeepAlive(touch(t.commands) + touch(t.needed) + touch(t.written) + touch(t.writtenHashes) + touch(t.hashes) + touch(t.plans.Steps))
-	}
 }
 
 // touch reads a byte from each cache line of a list.

@@ -178,7 +178,7 @@ func (l *laggingLeader) run(b Batch) []Reply {
 	fetch()
 	table.Follow(b.Indirect().Commands)
 	fetch()
-	table.Plan(b.Commands)
+	table.Plan()
 	l.x.Show(table)
 	for missing := [][]byte{}; missing != nil; missing = MissingForBatch(b, l.x) {
 		for _, key := range missing {

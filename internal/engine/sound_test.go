@@ -131,7 +131,7 @@ func unsoundRecords() map[string]Effect {
 	written := func(write func(*machine)) Effect {
 		m := machine{now: testEpoch - Time(time.Hour)}
 		write(&m)
-		effects, _ := m.changes.Effects(true, nil)
+		effects, _ := m.changes.Effects(nil)
 		return effects[0]
 	}
 	return map[string]Effect{

@@ -166,7 +166,7 @@ func (r *stagedRun) send(s *stagedStream, cmds []Command) {
 		r.fetch(j.table, 0, skipped)
 		j.table.Follow(j.batch.Indirect().Commands)
 		r.fetch(j.table, 0, skipped)
-		if j.table.Plan(cmds); way > 1 {
+		if j.table.Plan(); way > 1 {
 			j.table.Link(directory)
 		}
 	})

@@ -23,17 +23,20 @@ type Table struct {
 	secret        keyhash.Secret
 	prepared      bool
 	hashes        []overlay.Key // by number
+	batch         []Command
 	commands      []preparedCommand
+	unplanned     []uint32 // the places of those that will read their bodies or their records
 	needed        []uint32 // the numbers of the keys that each of those needs, in its order
 	written       [][]byte // the keys that some of them write without reading them
 	writtenHashes []overlay.Key
-	plans         plan.Set
+	plans         *plan.Set // apart from the table, since drafts keep it
 
 	directory *overlay.Directory // unless it is nil, each key has a link from it
 	lease     overlay.Lease
-	heldLinks int // see Executor.Show
+	links     []overlay.Link // those in hashes, in a quarter of the cache lines
+	heldLinks int            // see Executor.Show
 
-	isPrefetched bool // see prefetchLists
+	isPrefetched bool // see prefetchTable
 }
 
 // tableFor is empty, and has room for the keys of some commands and of their stream.
@@ -55,9 +58,10 @@ func (t *Table) Want(key []byte) uint32 {
 	if int(number) == len(t.values) {
 		t.values, t.fetched = append(t.values, nil), append(t.fetched, false)
 		if t.lacking++; t.prepared {
-			hashes := overlay.Key{Keyed: t.secret.Hash(key), Hash: uint32(t.wanted.Hashes[number])}
+			hashes := overlay.KeyOf(t.secret.Hash(key), t.wanted.Hashes[number], isPrivate(key))
 			if t.directory != nil {
 				t.directory.Link(&hashes, t.lease)
+				t.links = append(t.links, hashes.Link)
 			}
 			t.hashes = append(t.hashes, hashes)
 		}
@@ -151,4 +155,8 @@ func (t *Table) Link(d *overlay.Directory) {
 	t.directory, t.lease = d, d.Lease()
 	d.LinkAll(t.hashes, t.lease)
 	d.LinkAll(t.writtenHashes, t.lease)
+	t.links = make([]overlay.Link, len(t.hashes), cap(t.hashes))
+	for number := range t.hashes {
+		t.links[number] = t.hashes[number].Link
+	}
 }

@@ -29,7 +29,8 @@ type Directory struct {
 // A link is the number of a shard, above that of an entry. Each shard has its own lock, and collects and grows by itself, so no pause is long.
 const (
 	shardBits = 5
-	shards    = 1 << shardBits
+	shards    = 1 + 1<<(shardBits-1) // the first has the private keys
+	publicBit = 1 << 31              // of a key's Hash
 	entryBits = 32 - shardBits
 	entryMask = 1<<entryBits - 1
 
@@ -54,8 +55,14 @@ type entry struct {
 // slot has the number of an entry, or zero. A mark from the key's hash lies above that, and spares reading most other keys' entries.
 type slot uint32
 
-func shardOf(key Key) uint32 { return key.Hash >> entryBits }
-func markOf(key Key) slot    { return slot(key.Keyed) &^ entryMask }
+func shardOf(key Key) uint32 {
+	if key.Hash&publicBit == 0 {
+		return 0
+	}
+	return 1 + key.Hash&^publicBit>>entryBits
+}
+
+func markOf(key Key) slot { return slot(key.Keyed) &^ entryMask }
 
 // slotOf is where a key is, or else where it would go.
 func (s *shard) slotOf(key Key) *slot {
@@ -198,6 +205,13 @@ func (d *Directory) linkInShard(s *shard, keys []Key, places []uint16, lease Lea
 		var sum slot
 		for _, i := range places { // these loads do not depend on each other, so the processor waits for many at a time
 			sum += s.slots[keys[i].Hash&mask]
+		}
+		for _, i := range places {
+			for probe := keys[i].Hash; s.slots[probe&mask] != 0; probe++ {
+				if at := s.slots[probe&mask]; at&^entryMask == markOf(keys[i]) {
+					sum += slot(s.entries[at&entryMask].hash)
+				}
+			}
 		}
 		runtime.KeepAlive(sum)
 	}

@@ -14,11 +14,19 @@ import (
 )
 
 // Key stands for a key by two hashes with independent secrets, as in the log's resident tables.
-// The chance that a key agrees in both with any of a million others is 10^-23.
+// The chance that a key agrees in both with any of a million others is under 10^-22.
 type Key struct {
 	Keyed uint64 // by the cluster's secret
 	Hash  uint32 // by the secret of the process
 	Link  Link   // zero until the Directory has been asked
+}
+
+// KeyOf takes the hashes of a key. The goroutines that link batches seldom come upon one that is private, so the executor links those without waiting for them.
+func KeyOf(keyed, hash uint64, private bool) Key {
+	if private {
+		return Key{Keyed: keyed, Hash: uint32(hash) &^ publicBit}
+	}
+	return Key{Keyed: keyed, Hash: uint32(hash) | publicBit}
 }
 
 // Position numbers the versions from 1. Zero is none.
@@ -76,7 +84,9 @@ type Version struct {
 	back   uint32 // the distance to the version that it has replaced, or zero
 	record uint16 // its place in the records of its segment, if it has one
 	Kind   Kind
-	body   [8]uint64
+	// Replaced tells that the key has a later version. The caller sets it where it wants to know, and TakeBack clears it.
+	Replaced bool
+	body     [8]uint64
 }
 
 // Each typed value fits the body.
@@ -121,7 +131,7 @@ type Overlay struct {
 	written      int
 	tail         *[segmentVersions]Version // those of the segment that has the last position, or nil if that is not known
 
-	heads     [shards][]Position // of the latest version, by link. Those that are dropped count as zero
+	heads     [1 << shardBits][]Position // of the latest version, by link. Those that are dropped count as zero
 	directory *Directory
 	held      []heldLease // in rising order
 	expired   Lease       // all lower leases have
@@ -170,19 +180,19 @@ func (o *Overlay) Before(at Position) Position {
 	return 0
 }
 
-// Replaced reports whether a version's key has a later one.
-func (o *Overlay) Replaced(at Position) bool { return o.Latest(o.At(at).link) != at }
-
-// Append adds a version, all of whose typed value the caller must then fill in. It also gives the version that it replaces, which may have been dropped.
+// Append adds a version, all of whose typed value the caller must then fill in. It also gives the version that it replaces, or zero.
 // The link must be from LinkOf, or of the lease that is held.
 func (o *Overlay) Append(link Link, kind Kind) (v *Version, replaced Position) {
+	head := o.head(link)
+	if *head > o.dropped {
+		replaced = *head
+	}
 	if o.last++; o.last%segmentVersions == 0 || o.tail == nil {
 		o.enterSegment()
 	}
 	v = &o.tail[o.last%segmentVersions]
-	head := o.head(link)
-	replaced, *head = *head, o.last
-	if v.link, v.back, v.Kind = link, 0, kind; replaced > o.dropped {
+	v.link, v.back, v.Kind, v.Replaced, *head = link, 0, kind, false, o.last
+	if replaced != 0 {
 		v.back = uint32(o.last - replaced)
 	}
 	return v, replaced
@@ -215,8 +225,11 @@ func (o *Overlay) addSegment() {
 
 // Complete makes a version of KindBlock one of KindRecord.
 func (o *Overlay) Complete(at Position, value []byte) {
-	o.At(at).Kind, o.RecordAt(at).Value, o.written = KindRecord, value, o.written+len(value)
+	o.At(at).Kind, o.RecordAt(at).Value = KindRecord, value
 }
+
+// Expect counts as written the bytes of a value that has yet to be set.
+func (o *Overlay) Expect(bytes int) { o.written += bytes }
 
 // Release frees the value of a record that has been replaced for good, and takes it out of Written.
 func (o *Overlay) Release(at Position) {
@@ -227,8 +240,10 @@ func (o *Overlay) Release(at Position) {
 // TakeBack removes the versions after a position, so that Find gives the earlier ones again.
 func (o *Overlay) TakeBack(after Position) {
 	for ; o.last > after; o.last-- {
-		v := o.At(o.last)
-		*o.head(v.link), o.tail = o.Before(o.last), nil
+		v, before := o.At(o.last), o.Before(o.last)
+		if *o.head(v.link), o.tail = before, nil; before != 0 {
+			o.At(before).Replaced = false
+		}
 		if s := o.segmentOf(o.last); v.hasRecord() {
 			s.records[v.record], s.records = Record{}, s.records[:v.record] // it stays in Written, since it may share its memory with others
 		}

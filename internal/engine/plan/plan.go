@@ -5,6 +5,8 @@
 package plan
 
 import (
+	"slices"
+
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/logclock"
 	"holdout/internal/engine/money"
@@ -31,34 +33,38 @@ func (k Kind) EndsHold() bool { return k >= Capture }
 type Account struct {
 	Key uint32 // its number in the batch's table
 
-	// The rest is from its record in that table, if Known.
-	posting.Balances
-	Terms  posting.Terms
-	limits uint32 // 1 + their place in Set.limits, or 0
-	Known  bool
+	// The rest is from its record in that table, if it IsKnown.
+	terms, limits uint16 // 1 + their places in the Set, or 0
+	balances      posting.Balances
 }
+
+// IsKnown reports whether Set.Know has had the account's record.
+func (a *Account) IsKnown() bool { return a.terms != 0 }
 
 // Step is one command. It has no pointers, so the garbage collector does not read it.
 type Step struct {
-	Kind  Kind
-	IsNew bool   // the table is known to have no record of its id
-	Key   uint32 // the number of its id in that table
+	Kind   Kind
+	IsNew  bool   // the table is known to have no record of its id
+	Weight uint16 // of its posting.Command
+	Key    uint32 // the number of its id in that table
 
-	Weight uint16   // of its posting.Command
-	texts  struct { // which lie in this order
+	texts struct { // which lie in this order
 		at                            uint32
 		from, to, id, user, memo, ref uint16
 	}
-	form struct {
-		at                  uint32
-		length, detailBytes uint16
-	}
+	hold uint32 // its place in Set.holds, if it is a step of a hold
 
-	Amount int64 // to pay, to hold or to capture
-	Millis int64 // the lifetime of a new hold, or zero
-	Open   OpenHold
-
+	Amount   int64 // to pay, to hold or to capture
 	From, To Account
+}
+
+// HoldPart is what a step of a hold has more than a payment.
+type HoldPart struct {
+	Millis int64    // the lifetime of a new one, or zero
+	Open   OpenHold // of one that it ends
+
+	formAt                 uint32
+	formBytes, detailBytes uint16
 }
 
 // OpenHold is what it takes to end a hold.
@@ -75,16 +81,18 @@ func OpenHoldOf(d *schema.Decision) OpenHold {
 	return OpenHold{d.Amount, d.Number, d.Deadline, d.CountedOn, d.CountsPaid}
 }
 
-// Set is the steps of a batch. The zero value is empty.
+// Set is the steps of a batch.
 type Set struct {
 	Steps  []Step
 	texts  []byte
 	forms  []byte // apart from the texts, since the overlay keeps them
+	holds  []HoldPart
+	terms  []posting.Terms // most accounts share theirs
 	limits []posting.Limits
 }
 
-// Reserve makes room for the steps of some commands.
-func (s *Set) Reserve(cmds []command.Command) {
+// NewSet is empty, and has room for the steps of some commands.
+func NewSet(cmds []command.Command) *Set {
 	const usualTextBytes, usualFormBytes = 80, 112
 	steps, forms := 0, 0
 	for i := range cmds {
@@ -95,19 +103,27 @@ func (s *Set) Reserve(cmds []command.Command) {
 			steps, forms = steps+1, forms+1
 		}
 	}
-	s.Steps, s.texts, s.forms = make([]Step, 0, steps), make([]byte, 0, steps*usualTextBytes), make([]byte, 0, forms*usualFormBytes)
+	return &Set{Steps: make([]Step, 0, steps), texts: make([]byte, 0, steps*usualTextBytes), holds: make([]HoldPart, 0, forms), forms: make([]byte, 0, forms*usualFormBytes)}
 }
+
+// HoldOf is for a step of a hold.
+func (s *Set) HoldOf(step *Step) *HoldPart { return &s.holds[step.hold] }
+
+// Lists gives what the executor reads of all steps, for it to prefetch.
+func (s *Set) Lists() ([]HoldPart, []posting.Limits) { return s.holds, s.limits }
 
 // Form is the record that a step of a hold writes.
 func (s *Set) Form(step *Step) schema.HoldForm {
-	end := step.form.at + uint32(step.form.length)
-	return schema.HoldForm{Record: s.forms[step.form.at:end:end], DetailBytes: int(step.form.detailBytes)}
+	h := s.HoldOf(step)
+	end := h.formAt + uint32(h.formBytes)
+	return schema.HoldForm{Record: s.forms[h.formAt:end:end], DetailBytes: int(h.detailBytes)}
 }
 
-func (s *Set) setForm(step *Step, d *schema.Decision) {
+func (s *Set) addHold(step *Step, h HoldPart, form *schema.Decision) {
 	at, detailBytes := len(s.forms), 0
-	s.forms, detailBytes = d.Append(s.forms)
-	step.form.at, step.form.length, step.form.detailBytes = uint32(at), uint16(len(s.forms)-at), uint16(detailBytes)
+	s.forms, detailBytes = form.Append(s.forms)
+	h.formAt, h.formBytes, h.detailBytes = uint32(at), uint16(len(s.forms)-at), uint16(detailBytes)
+	step.hold, s.holds = uint32(len(s.holds)), append(s.holds, h)
 }
 
 // MostTextBytes bounds the body of a step's command, together with the record of any hold that it ends.
@@ -174,8 +190,7 @@ func (s *Set) AddNew(c *command.Command, arguments schema.Fingerprint, keys []ui
 	step.Amount, step.Key, step.From.Key, step.To.Key = amount, keys[0], keys[1], keys[2]
 	if kind == Hold {
 		d := schema.Decision{State: schema.StateHeld, Amount: amount, Details: schema.Details{Described: true, User: c.Login.User(), CountsPaid: true}}
-		step.Millis = d.AskForHold(&o, arguments)
-		s.setForm(step, &d)
+		s.addHold(step, HoldPart{Millis: d.AskForHold(&o, arguments)}, &d)
 	}
 	return true
 }
@@ -202,8 +217,8 @@ func (s *Set) AddEnd(c *command.Command, record []byte, keys []uint32, freeNameB
 		}
 	}
 	step := s.add(kind, c, id, d.From, d.To, d.Memo, d.Ref)
-	step.Amount, step.Open, step.Key, step.From.Key, step.To.Key = d.Captured, OpenHoldOf(&d), keys[0], keys[1], payee
-	s.setForm(step, &d)
+	step.Amount, step.Key, step.From.Key, step.To.Key = d.Captured, keys[0], keys[1], payee
+	s.addHold(step, HoldPart{Open: OpenHoldOf(&d)}, &d)
 	return true
 }
 
@@ -214,15 +229,27 @@ func (s *Set) Know(a *Account, key, record []byte) {
 	}
 	var decoded money.Account
 	schema.DecodeAccount(key, record, &decoded)
-	if a.Balances, a.Terms, a.Known = decoded.Balances, decoded.Terms, true; decoded.Limits.Any() {
+	const mostCompared = 4
+	recent := max(len(s.terms)-mostCompared, 0)
+	place := recent + slices.Index(s.terms[recent:], decoded.Terms)
+	if place < recent {
+		place, s.terms = len(s.terms), append(s.terms, decoded.Terms)
+	}
+	if a.balances, a.terms = decoded.Balances, uint16(1+place); decoded.Limits.Any() {
+		if s.limits == nil {
+			s.limits = make([]posting.Limits, 0, cap(s.Steps))
+		}
 		s.limits = append(s.limits, decoded.Limits)
-		a.limits = uint32(len(s.limits))
+		a.limits = uint16(len(s.limits))
 	}
 }
 
-// Load copies an account that is Known, but for its name.
+// The places of a batch's terms and limits fit an Account.
+const _ = uint16(2 * command.MaxBatchCommands)
+
+// Load copies an account that IsKnown, but for its name.
 func (s *Set) Load(a *Account, into *money.Account) {
-	if into.Balances, into.Terms, into.Limits = a.Balances, a.Terms, (posting.Limits{}); a.limits != 0 {
+	if into.Balances, into.Terms, into.Limits = a.balances, s.terms[a.terms-1], (posting.Limits{}); a.limits != 0 {
 		into.Limits = s.limits[a.limits-1]
 	}
 }

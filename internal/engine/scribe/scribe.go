@@ -6,8 +6,8 @@
 package scribe
 
 import (
+	"slices"
 	"sync"
-	"sync/atomic"
 
 	"holdout/internal/engine/logclock"
 	"holdout/internal/engine/logentry"
@@ -17,7 +17,7 @@ import (
 	"holdout/internal/posting"
 )
 
-// Draft is a posting of a step. What it points at must not change until Scribe.EndEntry.
+// Draft is a posting of a step. What it points at must not change until its entry is finished.
 type Draft struct {
 	Plans    *plan.Set
 	From, To *overlay.Account // as the posting has left them, or nil if it does not change that one
@@ -39,9 +39,8 @@ type Block struct {
 	drafts       []Draft
 	limits       []posting.Limits // of the accounts in the drafts that have any, in their order
 
-	mu    sync.Mutex // once it has ended, this guards all of it
-	ended bool       // and it is not finished
-	data  []byte
+	task // begins when the block has ended
+	data []byte
 }
 
 var encoders = sync.Pool{New: func() any { return new(posting.Encoder) }}
@@ -71,7 +70,6 @@ func (b *Block) encodeDrafts() {
 			b.items = appendItem(b.items, d.Plans, step, d.id)
 		}
 	}
-	clear(b.drafts)
 	b.drafts, b.limits = b.drafts[:0], b.limits[:0]
 }
 
@@ -87,27 +85,16 @@ func appendItem(items []byte, plans *plan.Set, step *plan.Step, id *overlay.Vers
 	return logentry.AppendWholeItem(items, schema.AppendHold(space[:0], plans.Form(step).Record, id.Hold()))
 }
 
-// finish is for a block that is locked.
 func (b *Block) finish() {
-	if b.ended {
-		b.encodeDrafts()
-		b.data, b.ended = b.encoder.Finish(), false
-		encoders.Put(b.encoder)
-		b.encoder = nil
-	}
+	b.encodeDrafts()
+	b.data = b.encoder.Finish()
+	encoders.Put(b.encoder)
+	b.encoder = nil
 }
 
-// Data is the encoding of a block that has ended. It is for the executor's goroutine, before Scribe.EndEntry.
+// Data is the encoding of a block that has ended. It is valid to ask until its entry's Data has been.
 func (b *Block) Data() []byte {
-	// Another goroutine takes some 10 µs for a block, which is less than it takes to sleep and wake.
-	for spins := 10_000; !b.mu.TryLock(); spins-- {
-		if spins == 0 {
-			b.mu.Lock()
-			break
-		}
-	}
-	defer b.mu.Unlock()
-	b.finish()
+	b.complete()
 	return b.data
 }
 
@@ -121,8 +108,9 @@ type Scribe struct {
 	ended, spare []*Block
 	endedItems   int // bounds the items of the ended blocks
 
-	queue   chan *Block // for the helpers. It may have blocks that need nothing
-	helpers atomic.Int32
+	drafted int // of those blocks, how many had drafts
+
+	helpers helpers
 }
 
 // size is that of the open block, including its drafts.
@@ -166,6 +154,7 @@ func (s *Scribe) admit(p *posting.Posting, weight int, previousTime uint64) *Blo
 	if s.first == 0 {
 		if n := len(s.spare) - 1; s.open == nil && n >= 0 {
 			s.open, s.spare = s.spare[n], s.spare[:n]
+			clear(s.open.drafts[:cap(s.open.drafts)]) // another core has these lines, and this takes them without reading them
 		} else if s.open == nil {
 			s.open = new(Block)
 		}
@@ -263,77 +252,72 @@ func (s *Scribe) RollBack(to *Savepoint) {
 	s.size, s.open.items = to.size, s.open.items[:to.items]
 }
 
-const (
-	// blocksPerHelper is how many must wait for each goroutine that helps. Fewer are not worth waking one, so a light load has none.
-	blocksPerHelper = 2
-	mostHelpers     = 3
-	queuedBlocks    = 256
-	spareBlocks     = 128
-)
-
 // EndBlock ends the open block, which must not be empty. The result has drafts that may yet have to be encoded, unless it reports false.
 func (s *Scribe) EndBlock() (b *Block, drafted bool) {
 	b, drafted = s.open, s.hasDrafts()
 	s.ended, s.endedItems = append(s.ended, b), s.ItemBytes()
 	s.open, s.size, s.draftedItems = nil, size{}, 0
-	b.mu.Lock()
-	b.ended = true
-	b.mu.Unlock()
-	if drafted {
-		s.handOver(b)
+	if b.begin(b.finish); drafted {
+		s.drafted++
+		s.helpers.offer(&b.task)
 	}
 	return b, drafted
 }
 
-func (s *Scribe) handOver(b *Block) {
-	if s.queue == nil {
-		s.queue = make(chan *Block, queuedBlocks)
-	}
-	select {
-	case s.queue <- b:
-	default:
-	}
-	if helpers := int(s.helpers.Load()); helpers < mostHelpers && len(s.queue) >= blocksPerHelper<<helpers {
-		s.helpers.Add(1)
-		go func() {
-			defer s.helpers.Add(-1)
-			s.finishQueued()
-		}()
-	}
+// Entry is one whose blocks have all ended.
+type Entry struct {
+	scribe *Scribe
+	blocks []*Block
+	task
+	data []byte
 }
 
-// finishQueued never waits, so no goroutine outlives its work. It may run on any.
-func (s *Scribe) finishQueued() {
-	for {
-		select {
-		case b := <-s.queue:
-			if b.mu.TryLock() {
-				b.finish()
-				b.mu.Unlock()
-			}
-		default:
-			return
+// IsLarge reports whether the open entry is worth finishing on another goroutine.
+func (s *Scribe) IsLarge() bool { return s.drafted >= tasksPerHelper }
+
+// EndEntry begins the next entry. The open block must be empty. The function makes the encoding of the ended one from all
+// its blocks and its items, which it must not keep. With inBackground, that may happen on another goroutine, before Entry.Data is called.
+func (s *Scribe) EndEntry(inBackground bool, assemble func(blocks [][]byte, items []byte) []byte) *Entry {
+	e := &Entry{scribe: s, blocks: s.ended}
+	s.ended, s.endedItems, s.drafted = make([]*Block, 0, min(len(s.ended), spareBlocks)), 0, 0
+	e.begin(func() {
+		for _, b := range slices.Backward(e.blocks) { // any helpers are at the first ones
+			b.tryToComplete()
 		}
+		blocks, items := make([][]byte, len(e.blocks)), itemBuffers.Get().(*[]byte)
+		for i, b := range e.blocks {
+			blocks[i] = b.Data()
+			*items = append(*items, b.items...)
+		}
+		if e.data, *items = assemble(blocks, *items), (*items)[:0]; cap(*items) <= spareBlocks*posting.BlockBytes {
+			itemBuffers.Put(items)
+		}
+	})
+	if inBackground {
+		s.helpers.offer(&e.task)
+		s.helpers.start(1)
 	}
+	return e
 }
 
-// Finish encodes the blocks that have ended, beside any helpers.
-func (s *Scribe) Finish() {
-	s.finishQueued()
-	for _, b := range s.ended {
-		b.Data()
-	}
+var itemBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+const spareBlocks = 256
+
+// Data is the entry's encoding. It is for the executor's goroutine, which does whatever no helper has begun.
+func (e *Entry) Data() []byte {
+	e.complete()
+	return e.data
 }
 
-// EndEntry appends the items of the entry, whose blocks must all have ended, and begins the next.
-func (s *Scribe) EndEntry(items []byte) []byte {
-	s.Finish()
-	for _, b := range s.ended {
-		if items, b.items, b.data = append(items, b.items...), b.items[:0], nil; len(s.spare) < spareBlocks && cap(b.items) <= schema.LargeBlockBytes {
+// Close lets the entry's blocks be used again. It comes after Data.
+func (e *Entry) Close() {
+	s := e.scribe
+	for _, b := range e.blocks {
+		if b.items, b.data = b.items[:0], nil; len(s.spare) < spareBlocks && cap(b.items) <= schema.LargeBlockBytes {
 			s.spare = append(s.spare, b)
 		}
 	}
-	clear(s.ended)
-	s.ended, s.endedItems = s.ended[:0], 0
-	return items
+	e.blocks = nil
+	s.helpers.forgetCompleted()
 }

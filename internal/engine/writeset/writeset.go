@@ -22,7 +22,7 @@ type Set struct {
 	Start    overlay.Position   // the last version before this entry
 	records  []overlay.Position // this entry's versions of overlay.KindRecord, but for the implied ones
 	replaced []overlay.Position // this entry's large records that the running command has replaced
-	blocks   []draftedBlock     // this entry's versions of overlay.KindBlock
+	blocks   []draftedBlock     // the versions of overlay.KindBlock
 	Arena    arena.Arena
 
 	Size     int // bounds the encoding of the effects
@@ -58,17 +58,18 @@ func (c *Set) Put(key []byte, hashes overlay.Key, value []byte, due logclock.Tim
 func (c *Set) PutBlock(key []byte, hashes overlay.Key, block *scribe.Block, weight int) {
 	c.append(c.Overlay.LinkOf(hashes), overlay.KindBlock, len(key), posting.MostBytesPerWeight*weight+posting.MaxHeaderBytes, 0)
 	c.Overlay.SetRecord(c.Arena.Clone(key), nil)
+	c.Overlay.Expect(weight)
 	c.records, c.Explicit = append(c.records, c.Overlay.Last()), c.Explicit+logentry.EffectOverhead+len(key)+weight
 	c.blocks = append(c.blocks, draftedBlock{c.Overlay.Last(), block})
 }
 
-// CompleteBlocks gives those blocks their values. It must come before the entry's effects are listed.
-func (c *Set) CompleteBlocks() {
-	for _, b := range c.blocks {
-		c.Overlay.Complete(b.at, b.block.Data())
+// CompleteBlocks gives those blocks their values, up to a position.
+func (c *Set) CompleteBlocks(upTo overlay.Position) {
+	n := 0
+	for ; n < len(c.blocks) && c.blocks[n].at <= upTo; n++ {
+		c.Overlay.Complete(c.blocks[n].at, c.blocks[n].block.Data())
 	}
-	clear(c.blocks)
-	c.blocks = c.blocks[:0]
+	c.blocks = slices.Delete(c.blocks, 0, n)
 }
 
 // TypedFreeBytes is about what the ledger adds to the record of an account or a payment. The log never carries those bytes.
@@ -102,7 +103,8 @@ func (c *Set) append(link overlay.Link, kind overlay.Kind, keyBytes, valueBytes,
 
 func (c *Set) uncount(latest overlay.Position) {
 	var valueBytes, free int
-	switch v := c.Overlay.At(latest); v.Kind {
+	v := c.Overlay.At(latest)
+	switch v.Replaced = true; v.Kind {
 	case overlay.KindHold:
 		valueBytes, free = int(v.Hold().Bytes), int(c.Overlay.RecordAt(latest).Free)
 	case overlay.KindAccount:
@@ -134,7 +136,7 @@ func (c *Set) RecordAt(at overlay.Position) []byte {
 	case overlay.KindHold:
 		return c.Arena.Clone(schema.AppendHold(space[:0], c.Overlay.RecordAt(at).Value, v.Hold()))
 	case overlay.KindBlock:
-		c.CompleteBlocks()
+		c.CompleteBlocks(at)
 	}
 	return c.Overlay.RecordAt(at).Value
 }
@@ -165,7 +167,7 @@ func (c *Set) RollBack(to Mark) {
 
 func (c *Set) OnlyDeletionsSince(from Mark) bool {
 	for at := from.last + 1; at <= c.Overlay.Last(); at++ {
-		if v := c.Overlay.At(at); v.Kind != overlay.KindRecord || !c.Overlay.Replaced(at) && !schema.IsDeletion(c.Overlay.RecordAt(at).Key, c.RecordAt(at)) {
+		if v := c.Overlay.At(at); v.Kind != overlay.KindRecord || !c.Overlay.At(at).Replaced && !schema.IsDeletion(c.Overlay.RecordAt(at).Key, c.RecordAt(at)) {
 			return false
 		}
 	}
@@ -175,7 +177,7 @@ func (c *Set) OnlyDeletionsSince(from Mark) bool {
 // Commit gives up all marks.
 func (c *Set) Commit() {
 	for _, at := range c.replaced {
-		if at <= c.Overlay.Last() && c.Overlay.At(at).Kind == overlay.KindRecord && c.Overlay.Replaced(at) { // or else that was undone
+		if at <= c.Overlay.Last() && c.Overlay.At(at).Kind == overlay.KindRecord && c.Overlay.At(at).Replaced { // or else that was undone
 			c.Overlay.Release(at)
 		}
 	}
@@ -189,26 +191,39 @@ type Ordered struct {
 	implied bool
 }
 
+// EffectAt leaves out the value of a block that has not been completed.
 func (c *Set) EffectAt(at overlay.Position, key []byte, due logclock.Time, implied bool) Ordered {
-	e := Ordered{logentry.Effect{Key: key, Value: c.RecordAt(at), Due: due}, at, implied}
+	e := Ordered{logentry.Effect{Key: key, Due: due}, at, implied}
+	if c.Overlay.At(at).Kind != overlay.KindBlock {
+		e.Value = c.RecordAt(at)
+	}
 	for before := c.Overlay.Before(at); before > c.Start; before = c.Overlay.Before(before) {
 		e.first = before
 	}
 	return e
 }
 
-// Effects lists the entry's records, but the implied ones only if they are wanted, and then some more.
-func (c *Set) Effects(withImplied bool, more []Ordered) (effects []logentry.Effect, notes []logentry.Note) {
-	records := c.records
-	if withImplied {
-		records = c.allRecords()
-	}
+// Effects lists all the entry's records, and then some more.
+func (c *Set) Effects(more []Ordered) ([]logentry.Effect, []logentry.Note) {
+	c.CompleteBlocks(c.Overlay.Last())
+	return InOrder(c.list(c.allRecords(), more))
+}
+
+// Logged lists the entry's records that are not implied. The result does not refer to c.
+func (c *Set) Logged() []Ordered { return c.list(c.records, nil) }
+
+func (c *Set) list(records []overlay.Position, more []Ordered) []Ordered {
 	more = slices.Grow(more, len(records))
 	for _, at := range records {
-		if r := c.Overlay.RecordAt(at); !c.Overlay.Replaced(at) {
+		if r := c.Overlay.RecordAt(at); !c.Overlay.At(at).Replaced {
 			more = append(more, c.EffectAt(at, r.Key, logclock.Time(r.Due), r.Implied))
 		}
 	}
+	return more
+}
+
+// InOrder sorts effects as an entry has them.
+func InOrder(more []Ordered) (effects []logentry.Effect, notes []logentry.Note) {
 	if len(more) == 0 {
 		return nil, nil
 	}

@@ -62,7 +62,7 @@ func (l *Listed) LookUp(resident Resident, term logpos.Term, refused cluster.Par
 	named := len(l.records.Keys())
 	l.records.Follow(l.indirect.Commands)
 	l.lacking = append(l.lacking, resident.Supply(l.records, numbersFrom(named, l.records), l.asOf, term)...)
-	l.records.Plan(l.Commands)
+	l.records.Plan()
 }
 
 // Link finds the batch's keys in the Directory of the sequencer that it will go to. It may run on any goroutine, and comes after LookUp.

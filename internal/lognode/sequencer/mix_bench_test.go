@@ -28,7 +28,7 @@ const (
 	mixAccounts         = 2_000_000
 	mixBatches          = 10_000
 	mixCommandsPerBatch = 400
-	mixBatchesPerEntry  = 4
+	mixBatchesPerEntry  = 8
 	mixListers          = 3
 
 	mixQueued        = 200
@@ -213,10 +213,10 @@ func (l *busyLeader) step(batches []*Listed, now Conditions) {
 	for ; len(l.answers) > 0; l.answers = l.answers[1:] {
 		l.seq.Receive("chi/store-0", l.answers[0], 0)
 	}
-	if l.last%12 == 0 {
+	if l.last%6 == 0 {
 		l.seq.Tick(now)
 	}
-	for l.seq.Step(now) {
+	for l.seq.Step(now) && l.seq.queuedBytes >= 2*mixBatchesPerEntry*requestOverhead {
 	}
 }
 
@@ -227,8 +227,13 @@ func (l *busyLeader) run(frames [][]byte) {
 	var others sync.WaitGroup
 	others.Go(func() { l.listAll(frames, listed) })
 	others.Go(func() { l.applyAll(released) })
+	var early []*Listed
 	for next := range listed {
 		batches := <-next
+		if early = append(early, batches...); len(early) < 3*mixBatchesPerEntry && len(l.seq.queues) == 0 {
+			continue // so that a backlog is waiting whenever an entry is full
+		}
+		batches, early = early, nil
 		for ; len(l.proposed) > mixReleasedAfter/mixBatchesPerEntry; l.proposed = l.proposed[1:] {
 			released <- l.proposed[0]
 			l.released++
@@ -238,6 +243,9 @@ func (l *busyLeader) run(frames [][]byte) {
 		now, began := l.conditions(), time.Now()
 		l.step(batches, now)
 		l.running, l.mostOverlayBytes = l.running+time.Since(began), max(l.mostOverlayBytes, l.seq.overlay.bytes)
+	}
+	for l.step(early, l.conditions()); len(l.seq.queues) > 0; {
+		l.step(nil, l.conditions())
 	}
 	close(released)
 	others.Wait()

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"holdout/internal/logpos"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -38,6 +39,16 @@ func (o *layers) add(index logpos.Index, now voting.Time, stampedAfter, earliest
 	}
 	o.layers = append(o.layers, layer{index: index, proposedAt: now, stampedAfter: stampedAfter, earliestHoldDue: earliestHoldDue, end: o.values.Last(), bytes: bytes, bytesBefore: o.written})
 	o.written, o.bytes = o.written+bytes, o.bytes+bytes
+}
+
+// unproposed is the index of a layer whose entry is sealed, and that the log has yet to take.
+const unproposed = logpos.Index(math.MaxInt64)
+
+// proposed gives that layer its index, if its entry has written anything.
+func (o *layers) proposed(index logpos.Index, now voting.Time) {
+	if n := len(o.layers) - 1; n >= 0 && o.layers[n].index == unproposed {
+		o.layers[n].index, o.layers[n].proposedAt = index, now
+	}
 }
 
 // openBytes is the memory that the open entry takes. That includes the writes which it has replaced or undone.
