@@ -106,11 +106,11 @@ func (m *machine) describeAccount(key []byte) Reply {
 	p.bytes("floor", a.Terms.AppendFloor(nil))
 	p.text("state", a.Terms.State.String())
 	m.listLimits(&p, &a.Limits)
-	return Map(p...)
+	return Map(p.pairs...)
 }
 
 func moneyOf(a *money.Account) fieldList {
-	p := make(fieldList, 0, 10)
+	p := newFieldList(5)
 	p.number("available", a.Available)
 	p.number("held", a.Held)
 	p.text("asset", string(a.Terms.Asset.Bytes()))
@@ -118,21 +118,33 @@ func moneyOf(a *money.Account) fieldList {
 }
 
 // fieldList builds the pairs of a reply in which all values are strings, as in a Redis hash.
-type fieldList []Reply
+type fieldList struct {
+	pairs []Reply
+	texts []byte // has the values that it has made
+}
+
+func newFieldList(pairs int) fieldList {
+	return fieldList{make([]Reply, 0, 2*pairs), make([]byte, 0, 8*pairs)}
+}
 
 // bytes shares the memory of the name, as no reply's text is ever changed.
 func (l *fieldList) bytes(name string, value []byte) {
-	*l = append(*l, Bulk(unsafe.Slice(unsafe.StringData(name), len(name))), Bulk(value))
+	l.pairs = append(l.pairs, Bulk(unsafe.Slice(unsafe.StringData(name), len(name))), Bulk(value))
 }
-func (l *fieldList) text(name, value string) { l.bytes(name, []byte(value)) }
-func (l *fieldList) number(name string, n int64) {
-	l.bytes(name, strconv.AppendInt(make([]byte, 0, 24), n, 10))
+
+// appended takes texts, with the value appended.
+func (l *fieldList) appended(name string, texts []byte) {
+	l.bytes(name, texts[len(l.texts):len(texts):len(texts)])
+	l.texts = texts
 }
+
+func (l *fieldList) text(name, value string)     { l.appended(name, append(l.texts, value...)) }
+func (l *fieldList) number(name string, n int64) { l.appended(name, strconv.AppendInt(l.texts, n, 10)) }
 
 // ACCOUNT with AT is answered from postings, outside the machine. Its answer travels as the account's record, with the balances of the moment.
 
 // PastAccountReply is the reply to ACCOUNT with AT. It has no floor and no state, which may have been altered since.
 func PastAccountReply(key, record []byte) Reply {
 	a, _ := schema.AccountOf(key, record)
-	return Map(moneyOf(&a)...)
+	return Map(moneyOf(&a).pairs...)
 }

@@ -28,6 +28,9 @@ type ledger struct {
 	// described in place, so that a LOOKUP, which is cheap for a client, never fetches more than LargeBlockBytes.
 	largeCommand bool
 
+	replyIsBrief bool      // the running command is a LOOKUP whose reply is encoded before the next one runs
+	lookedUp     fieldList // the memory of such replies
+
 	report func(fault any) // see Executor.Contain
 	proof  timeProof
 }

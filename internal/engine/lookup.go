@@ -8,6 +8,9 @@ import (
 	"holdout/internal/posting"
 )
 
+// lookupPairs is the most that the reply to a LOOKUP usually has.
+const lookupPairs = 18
+
 // lookup answers LOOKUP.
 func (m *machine) lookup(id []byte) Reply {
 	var d schema.Decision
@@ -17,11 +20,17 @@ func (m *machine) lookup(id []byte) Reply {
 	if m.complete(id, &d); !m.maySee(&d) {
 		return replyForeignID
 	}
-	p := m.pairsOf(id, &d)
+	var p fieldList
+	if l := m.ledger; l != nil && l.replyIsBrief && l.lookedUp.pairs != nil {
+		p = fieldList{l.lookedUp.pairs[:0], l.lookedUp.texts[:0]}
+	} else if p = newFieldList(lookupPairs); l != nil && l.replyIsBrief {
+		l.lookedUp = p
+	}
+	m.listPairs(&p, id, &d)
 	if d.CountsPaid {
 		p.number("refundable", new(m.bookOf(id, &d)).refundable())
 	}
-	return Map(p...)
+	return Map(p.pairs...)
 }
 
 // complete adds to the record of a payment what it keeps elsewhere. That of a hold lacks nothing.
@@ -34,12 +43,11 @@ func (m *machine) complete(id []byte, d *schema.Decision) {
 	}
 }
 
-// pairsOf lists all that LOOKUP gives of a complete record, except what is refundable. For an open hold it reads no other record.
-func (m *machine) pairsOf(id []byte, d *schema.Decision) fieldList {
+// listPairs lists all that LOOKUP gives of a complete record, except what is refundable. For an open hold it reads no other record.
+func (m *machine) listPairs(p *fieldList, id []byte, d *schema.Decision) {
 	if d.State == schema.StateHeld && m.keepsLedger() {
 		d.UpgradeHold()
 	}
-	p := make(fieldList, 0, 32)
 	p.text("state", d.State.String())
 	if d.State.Refused() { // the fields of release 1.1.0 come first, since a script may read them by their places
 		if p.text("reason", refusalTexts[d.State].code); blamesLeg(d) {
@@ -63,7 +71,7 @@ func (m *machine) pairsOf(id []byte, d *schema.Decision) fieldList {
 		p.bytes("to", d.To[1:])
 	}
 	if d.Verb != schema.VerbUnknown {
-		m.listDetails(&p, id, d)
+		m.listDetails(p, id, d)
 	}
 	if d.State.Granted() && d.State != schema.StateCaptured { // release 1.3.0 lacks the pair in these states, so it comes last
 		p.number("captured", d.Taken())
@@ -74,7 +82,6 @@ func (m *machine) pairsOf(id []byte, d *schema.Decision) fieldList {
 	if len(d.Ref) > 0 {
 		p.bytes("ref", d.Ref)
 	}
-	return p
 }
 
 func (m *machine) listDetails(p *fieldList, id []byte, d *schema.Decision) {
@@ -85,7 +92,7 @@ func (m *machine) listDetails(p *fieldList, id []byte, d *schema.Decision) {
 		p.bytes("memo", d.Memo)
 	}
 	if d.Number != 0 && d.Time != 0 {
-		p.bytes("cursor", posting.Cursor{Time: d.Time, Number: d.Number}.Append(nil))
+		p.appended("cursor", posting.Cursor{Time: d.Time, Number: d.Number}.Append(p.texts))
 	}
 	if d.Payment() != 0 {
 		p.number("refunded", m.refundsOf(id, d).OfFirstPair())
@@ -129,5 +136,7 @@ func OpenHoldReply(key, record []byte, at Times) Reply {
 	m := evaluators.Get().(*machine)
 	defer evaluators.Put(m)
 	m.setTimes(at)
-	return Array(Bulk(key[1:]), Array(m.pairsOf(key, new(schema.DecisionOf(key, record)))...))
+	p := newFieldList(lookupPairs)
+	m.listPairs(&p, key, new(schema.DecisionOf(key, record)))
+	return Array(Bulk(key[1:]), Array(p.pairs...))
 }

@@ -97,12 +97,15 @@ type stagedRun struct {
 	applied int                // by the store
 	floor   int                // so many have left the overlay
 
+	propose func() // unless it is nil, an entry is being sealed
+
 	typedHolds, relinked int
 }
 
 func (r *stagedRun) both(do func(x settings)) { do(r.reference); do(r.leader) }
 
 func (r *stagedRun) changeLeader() {
+	r.finishSealing()
 	r.reference, r.leader = r.newReference(r.current, r.last), newUnstaged(nil, r.last).(unstaged)
 	for i := r.floor; i < len(r.entries); i++ {
 		r.leader.Inherit(r.entries[i].Effects)
@@ -253,28 +256,42 @@ func (r *stagedRun) seal() {
 			r.typedHolds++
 		}
 	}
-	bound, entry := r.leader.Size(), r.reference.Finish()
-	got, header := r.leader.Seal()
-	if want := entry.Append(nil); !bytes.Equal(got, want) || r.leader.TakeEarliestHoldDue() != r.reference.TakeEarliestHoldDue() {
-		r.t.Fatalf("entry %d is\n%x\nand not\n%x", len(r.entries), got, want)
-	}
-	if size := len(got) - len(header.Append(nil)); size > bound {
-		r.t.Fatalf("entry %d has %d bytes of effects, above their bound of %d", len(r.entries), size, bound)
-	}
-	expanded, err := logentry.DecodeEntry(got)
-	if err != nil {
-		r.t.Fatal(err)
-	}
+	r.finishSealing()
+	bound, entry, end := r.leader.Size(), r.reference.Finish(), o.Last()
+	sealed, isDue := r.leader.BeginSealing(r.dice.IntN(2) == 0), r.leader.TakeEarliestHoldDue() == r.reference.TakeEarliestHoldDue()
 	r.current.apply(entry)
-	r.last, r.entries, r.ends = header, append(r.entries, expanded), append(r.ends, o.Last())
+	r.propose = func() {
+		got := sealed.Data()
+		if want := entry.Append(nil); !bytes.Equal(got, want) || !isDue {
+			r.t.Fatalf("entry %d is\n%x\nand not\n%x", len(r.entries), got, want)
+		}
+		if size := len(got) - len(sealed.Header.Append(nil)); size > bound {
+			r.t.Fatalf("entry %d has %d bytes of effects, above their bound of %d", len(r.entries), size, bound)
+		}
+		expanded, err := logentry.DecodeEntry(got)
+		if err != nil {
+			r.t.Fatal(err)
+		}
+		r.last, r.entries, r.ends = sealed.Header, append(r.entries, expanded), append(r.ends, end)
+	}
+	if r.dice.IntN(2) == 0 { // or else the next entry's commands run first
+		r.finishSealing()
+	}
+}
 
+func (r *stagedRun) finishSealing() {
+	if r.propose == nil {
+		return
+	}
+	r.propose()
+	r.propose = nil
 	r.mu.Lock()
 	for lag := r.dice.IntN(8); r.applied < len(r.entries)-lag; r.applied++ {
 		r.stored.apply(r.entries[r.applied])
 	}
 	r.mu.Unlock()
 	for kept := r.dice.IntN(12); r.floor < r.applied-kept; r.floor++ {
-		o.Drop(r.ends[r.floor])
+		r.leader.Overlay().Drop(r.ends[r.floor])
 	}
 }
 
@@ -292,7 +309,7 @@ func (r *stagedRun) step() {
 			x.ResumeExpiry()
 		}
 	})
-	cmds := make([]Command, 1+r.dice.IntN(1<<r.dice.IntN(10)))
+	cmds := make([]Command, 1+r.dice.IntN(1<<r.dice.IntN(12)))
 	for i := range cmds {
 		if r.calm && r.dice.IntN(100) > 0 || r.dice.IntN(2) > 0 {
 			cmds[i] = r.usualCommand(r.usualLine())
@@ -334,9 +351,10 @@ func runStaged(t *testing.T, seed uint64, newReference func(View, Entry) referen
 	}
 	r.send(&r.streams[0], opens)
 	r.runNext(&r.streams[0])
-	for range 300 {
+	for range 200 {
 		r.step()
 	}
+	r.finishSealing()
 	for i := range r.streams {
 		for _, j := range r.streams[i].waiting {
 			j.listed.Wait()

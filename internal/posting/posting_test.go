@@ -201,3 +201,30 @@ func FuzzDecoder(f *testing.F) {
 		}
 	})
 }
+
+// The executor ends a block by its weight, and a LOOKUP must not have to fetch a much larger one.
+func TestWeightsBoundTheEncoding(t *testing.T) {
+	const most = math.MaxInt64
+	dice := rand.New(rand.NewPCG(1, 2))
+	text := func(least, most int) []byte {
+		return bytes.Repeat([]byte{byte(dice.Uint32())}, []int{least, 1, 2, most}[dice.IntN(4)])
+	}
+	side := func() Side {
+		s := Side{Name: text(0, 1024), Balances: Balances{Available: math.MinInt64, Held: most * dice.Int64N(2)}}
+		s.Terms.Floor = math.MinInt64 * dice.Int64N(2)
+		if s.Terms.Asset, _ = AssetOf(text(0, MaxAssetBytes)); dice.IntN(2) == 0 {
+			s.Limits = Limits{Daily: most, Monthly: most, Ceiling: most, SpentDay: most, SpentMonth: most, Since: most, Day: 1}
+		}
+		return s
+	}
+	for range 20_000 {
+		var e Encoder
+		e.Add(&Posting{Cursor: Cursor{1, most - 1}, StartsCommand: true, Kind: Transfer, Command: Command{User: []byte("other")}, From: side()})
+		p := Posting{Cursor: Cursor{1 << 48, most}, StartsCommand: true, Kind: Transfer + Kind(dice.IntN(5)), Amount: most, From: side(), To: side()}
+		p.Command = Command{ID: text(1, 1024), User: text(0, 64), Memo: text(0, MaxMemoBytes), Ref: text(0, MaxRefBytes), Parts: 2, Origin: 1}
+		before := e.Size()
+		if e.Add(&p); e.Size()-before > MostBytesPerWeight*(p.Weight()+p.Command.Weight()) {
+			t.Fatalf("%+v takes %d bytes, and weighs %d", p, e.Size()-before, p.Weight()+p.Command.Weight())
+		}
+	}
+}

@@ -31,7 +31,7 @@ const (
 	shardBits = 5
 	shards    = 1 + 1<<(shardBits-1) // the first has the private keys
 	publicBit = 1 << 31              // of a key's Hash
-	entryBits = 32 - shardBits
+	entryBits = 24                   // the sequencer's limit on the overlay keeps all shards together below that
 	entryMask = 1<<entryBits - 1
 
 	leastFree = 16
@@ -59,7 +59,7 @@ func shardOf(key Key) uint32 {
 	if key.Hash&publicBit == 0 {
 		return 0
 	}
-	return 1 + key.Hash&^publicBit>>entryBits
+	return 1 + key.Hash&^publicBit>>(32-shardBits)
 }
 
 func markOf(key Key) slot { return slot(key.Keyed) &^ entryMask }
@@ -114,7 +114,9 @@ func (s *shard) collect(expired Lease) {
 		s.entries = append(make([]entry, 0, end+end/8), s.entries[:min(end, len(s.entries))]...)
 		s.free = nil
 	}
-	s.entries = s.entries[:end]
+	if s.entries = s.entries[:end]; end > entryMask {
+		panic("overlay: too many keys")
+	}
 
 	if size := 1 << bits.Len(uint(live+wanted)*3/2); size > len(s.slots) || size < len(s.slots)/2 {
 		s.slots = make([]slot, size)
@@ -206,12 +208,19 @@ func (d *Directory) linkInShard(s *shard, keys []Key, places []uint16, lease Lea
 		for _, i := range places { // these loads do not depend on each other, so the processor waits for many at a time
 			sum += s.slots[keys[i].Hash&mask]
 		}
+		numbers := make([]slot, 0, 64)
 		for _, i := range places {
-			for probe := keys[i].Hash; s.slots[probe&mask] != 0; probe++ {
+			for probe := keys[i].Hash; s.slots[probe&mask] != 0 && len(numbers) < cap(numbers); probe++ {
 				if at := s.slots[probe&mask]; at&^entryMask == markOf(keys[i]) {
-					sum += slot(s.entries[at&entryMask].hash)
+					numbers = append(numbers, at&entryMask)
 				}
 			}
+		}
+		for _, number := range numbers {
+			sum += slot(s.entries[number].hash)
+		}
+		for _, number := range s.free[max(len(s.free)-len(places), 0):] {
+			sum += slot(s.entries[number].hash)
 		}
 		runtime.KeepAlive(sum)
 	}

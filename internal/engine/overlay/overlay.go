@@ -131,7 +131,7 @@ type Overlay struct {
 	written      int
 	tail         *[segmentVersions]Version // those of the segment that has the last position, or nil if that is not known
 
-	heads     [1 << shardBits][]Position // of the latest version, by link. Those that are dropped count as zero
+	heads     [1 << (32 - entryBits)][]Position // of the latest version, by link. Those that are dropped count as zero
 	directory *Directory
 	held      []heldLease // in rising order
 	expired   Lease       // all lower leases have
