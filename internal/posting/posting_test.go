@@ -1,6 +1,7 @@
 package posting
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"math/rand/v2"
