@@ -3,8 +3,8 @@ package sequencer
 import (
 	"fmt"
 	"testing"
+	"time"
 
-	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/wire"
 )
@@ -55,7 +55,7 @@ func TestARefusedEntryStaysAheadOfTheOneThatHasBegun(t *testing.T) {
 	s.refusing = true
 	batches, before := s.backlog("HOLD h a b 1 EX 1"), s.last()
 	s.step()
-	queued, made := s.seq.queuedBytes, s.seq.executor.Time()
+	queued, due := s.seq.queuedBytes, s.seq.executor.Time().Add(time.Second+time.Millisecond)
 	if s.seq.sealed == nil || s.seq.open.empty() {
 		t.Fatal("no entry has begun behind the refused one")
 	}
@@ -65,8 +65,8 @@ func TestARefusedEntryStaysAheadOfTheOneThatHasBegun(t *testing.T) {
 	if s.last() != before || s.seq.queuedBytes != queued {
 		t.Fatal("commands have run while an entry was refused")
 	}
-	if through := s.seq.storesKnowHoldsThrough(); through > made+engine.Time(engine.ShortestHold) {
-		t.Errorf("the stores are taken to know the holds until %d ns after that of the refused entry is due", through-made-engine.Time(engine.ShortestHold))
+	if through := s.seq.storesKnowHoldsThrough(); through > due {
+		t.Errorf("the stores are taken to know the holds until %d ns after that of the refused entry is due", through-due)
 	}
 	s.refusing = false
 	s.residentAt, s.resident = 0, nil
