@@ -28,6 +28,7 @@ func (x *Executor) followPlan(c *Command, reply *Reply) bool {
 	}
 	l, step := x.ledger, &x.table.plans.Steps[p.step-1]
 	x.login, x.meter.copied, x.meter.granted, x.resending.declared, l.largeCommand, l.step = c.Login, 0, 0, false, false, p.step
+	*reply = Reply{}
 	var followed bool
 	switch id := x.table.links[step.Key]; step.Kind {
 	case plan.Hold:
@@ -57,12 +58,13 @@ func (x *Executor) payPlanned(step *plan.Step, id overlay.Link, reply *Reply) bo
 	}
 	v := x.putPayment(id, step.KeyBytes(), number, l.posting.From.Available)
 	p := v.Payment()
-	if p.Arguments, p.Legs = x.prepared.arguments, 1; step.Kind == plan.Transfer {
-		p.Verb, *reply = uint8(schema.VerbTransfer), Integer(p.Result)
+	p.Arguments = x.prepared.arguments
+	if p.Legs = 1; step.Kind == plan.Transfer {
+		p.Verb, reply.Kind, reply.Int = uint8(schema.VerbTransfer), KindInteger, p.Result
 	} else {
 		p.Verb, p.First, p.Time = uint8(schema.VerbPost), step.Amount, l.posting.Cursor.Time
 		x.record = command.Receipt{Cursor: posting.Cursor{Time: p.Time, Number: number}, Balance: p.Result, Amount: p.First}.Append(x.record[:0])
-		*reply = Reply{Kind: command.KindReceipt, Text: x.record}
+		reply.Kind, reply.Text = command.KindReceipt, x.record
 	}
 	l.scribe.ConcludeDrafts(v, logentry.ItemBytes(p.ForgetAt))
 	return true
@@ -101,7 +103,7 @@ func (x *Executor) grantPlannedHold(step *plan.Step, id overlay.Link, reply *Rep
 	x.noteHoldDue(deadline.Due())
 	v := x.putHold(id, step, &overlay.Hold{Result: p.From.Available, Deadline: int64(deadline), Number: number, Time: p.Cursor.Time, CountedOn: p.From.Limits.Day})
 	l.scribe.ConcludeDrafts(v, logentry.ItemBytes(int64(deadline))+1)
-	*reply = Integer(p.From.Available)
+	reply.Kind, reply.Int = KindInteger, p.From.Available
 	return true
 }
 
@@ -122,12 +124,12 @@ func (x *Executor) endPlannedHold(step *plan.Step, id overlay.Link, reply *Reply
 	number := x.beginWithoutTexts()
 	if step.Kind == plan.Release {
 		x.postBack(hold, posting.Release, hold.Amount)
-		*reply = Integer(hold.Amount)
+		reply.Kind, reply.Int = KindInteger, hold.Amount
 	} else {
 		if x.judgeCapture(step.Amount) != nil || !x.postCapture(hold, step.Amount) {
 			return false
 		}
-		blanks.Capture, *reply = number, Integer(step.Amount)
+		blanks.Capture, reply.Kind, reply.Int = number, KindInteger, step.Amount
 	}
 	v := x.putHold(id, step, &blanks)
 	l.scribe.ConcludeDrafts(v, int(v.Hold().Bytes)) // which is generous enough for its framing

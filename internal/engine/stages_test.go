@@ -107,6 +107,7 @@ func (r *stagedRun) both(do func(x settings)) { do(r.reference); do(r.leader) }
 func (r *stagedRun) changeLeader() {
 	r.finishSealing()
 	r.reference, r.leader = r.newReference(r.current, r.last), newUnstaged(nil, r.last).(unstaged)
+	r.leader.SetHelpers(func(help func()) { go help() })
 	for i := r.floor; i < len(r.entries); i++ {
 		r.leader.Inherit(r.entries[i].Effects)
 		r.ends[i] = r.leader.Overlay().Last()

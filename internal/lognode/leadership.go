@@ -203,6 +203,7 @@ func (r *leadership) begin(ctx context.Context) (*sequencer.Sequencer, error) {
 			return sequencer.New(sequencer.Config{
 				Term: r.term, Limits: sequencer.DefaultLimits(), IDRetention: retention, HashSecret: s.layout.Current().HashSecret,
 				FirstFetch: rand.Uint64() >> 2, Tail: tail, Resident: s.memory, Fault: r.reportFault, Released: s.meters.released,
+				Spawn:  func(help func()) { go help() },
 				Import: s.layout.Current().Import,
 			}, r, now), nil
 		}

@@ -249,7 +249,9 @@ const _ = uint16(2 * command.MaxBatchCommands)
 
 // Load copies an account that IsKnown, but for its name.
 func (s *Set) Load(a *Account, into *money.Account) {
-	if into.Balances, into.Terms, into.Limits = a.balances, s.terms[a.terms-1], (posting.Limits{}); a.limits != 0 {
+	into.Balances = a.balances // one assignment for all would copy each twice, and wait for its own stores
+	into.Terms = s.terms[a.terms-1]
+	if into.Limits = (posting.Limits{}); a.limits != 0 {
 		into.Limits = s.limits[a.limits-1]
 	}
 }

@@ -58,15 +58,18 @@ const (
 
 // helpers are goroutines that do the tasks of a queue. They never wait for one, so none outlives its work.
 type helpers struct {
+	spawn   func(func()) // see Scribe.SetHelpers
 	queue   chan *task
 	running atomic.Int32
 }
 
+// SetHelpers lets the scribe run functions on other goroutines. Without that, the executor's does all the work. No result depends on it.
+func (s *Scribe) SetHelpers(spawn func(func())) {
+	s.helpers.spawn, s.helpers.queue = spawn, make(chan *task, queuedTasks)
+}
+
 // offer is for the executor's goroutine.
 func (h *helpers) offer(t *task) {
-	if h.queue == nil {
-		h.queue = make(chan *task, queuedTasks)
-	}
 	select {
 	case h.queue <- t:
 	default:
@@ -76,14 +79,14 @@ func (h *helpers) offer(t *task) {
 
 // start adds a helper if fewer than so many are running.
 func (h *helpers) start(wanted int) {
-	if int(h.running.Load()) < wanted {
+	if h.spawn != nil && int(h.running.Load()) < wanted {
 		h.running.Add(1)
-		go func() {
+		h.spawn(func() {
 			defer h.running.Add(-1)
 			for t := h.next(); t != nil; t = h.next() {
 				t.tryToComplete()
 			}
-		}()
+		})
 	}
 }
 

@@ -190,10 +190,10 @@ func (s *Scribe) AddDraft(p *posting.Posting, previousTime uint64, plans *plan.S
 		weight += int(plans.Steps[step].Weight)
 	}
 	b := s.admit(p, weight, previousTime)
-	b.drafts = append(b.drafts, Draft{
-		Plans: plans, From: from, To: to, Amount: p.Amount, Time: p.Cursor.Time, Origin: p.Origin,
-		Step: step, Parts: uint8(p.Parts), Kind: p.Kind, StartsCommand: p.StartsCommand,
-	})
+	b.drafts = append(b.drafts, Draft{})
+	d := &b.drafts[len(b.drafts)-1]
+	d.Plans, d.Step, d.From, d.To, d.Amount, d.Time, d.Origin = plans, step, from, to, p.Amount, p.Cursor.Time, p.Origin
+	d.Parts, d.Kind, d.StartsCommand = uint8(p.Parts), p.Kind, p.StartsCommand
 	if from.HasLimits {
 		b.limits = append(b.limits, p.From.Limits)
 	}
@@ -273,7 +273,7 @@ type Entry struct {
 }
 
 // IsLarge reports whether the open entry is worth finishing on another goroutine.
-func (s *Scribe) IsLarge() bool { return s.drafted >= tasksPerHelper }
+func (s *Scribe) IsLarge() bool { return s.helpers.spawn != nil && s.drafted >= tasksPerHelper }
 
 // EndEntry begins the next entry. The open block must be empty. The function makes the encoding of the ended one from all
 // its blocks and its items, which it must not keep. With inBackground, that may happen on another goroutine, before Entry.Data is called.

@@ -148,7 +148,9 @@ func (c *Set) TypedAccountAt(at overlay.Position, a *money.Account) bool {
 		return false
 	}
 	v := version.Account()
-	if a.Balances, a.Terms, a.Limits = v.Balances, v.Terms, (posting.Limits{}); v.HasLimits {
+	a.Balances = v.Balances
+	a.Terms = v.Terms
+	if a.Limits = (posting.Limits{}); v.HasLimits {
 		a.Limits = *c.Overlay.LimitsAt(at)
 	}
 	return true

@@ -86,6 +86,7 @@ func (r *rig) elect(last logpos.Index) {
 		tail.Last = engine.Entry{Times: r.log[last-2].Times, Writes: r.log[last-2].Writes}
 	}
 	r.seq = New(Config{Limits: r.limits, IDRetention: time.Hour, HashSecret: r.cluster.HashSecret, FirstFetch: uint64(r.now), Tail: tail, Resident: r,
+		Spawn:    func(help func()) { go help() },
 		Released: func(after time.Duration) { r.releasedAfter = append(r.releasedAfter, after) }}, r, r.now)
 	r.now += time.Millisecond
 }
