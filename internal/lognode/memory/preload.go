@@ -22,8 +22,8 @@ const (
 	loadingLasts = 4 * preloadEvery
 	// pageTimeout is longer than a store waits to reach a position.
 	pageTimeout = 6 * time.Second
-	// A scan rests so many times as long as a page took. A leader that loads leaves half of the time to the
-	// fetches of its payments. A scan that only compares, or gives way to late payments, rests as long as the stores' scrub.
+	// A scan that loads does not rest while writes are on time. Otherwise it rests so many times as long as a page took:
+	// little in a leader, whose writes may be late for want of the memory, and elsewhere as long as the stores' scrub.
 	leadingRest, comparingRest = 1, 19
 	// coresPerTaker bounds the share of the log's cores that takes pages at any moment.
 	coresPerTaker = 3
@@ -122,12 +122,12 @@ func (m *Memory) restPerPage(scan *resident.Scan, now time.Duration) time.Durati
 	switch {
 	case scan.OnlyCompares():
 		return comparingRest
-	case m.cfg.World.Leads(): // its writes may be late for want of the memory
+	case !m.cfg.World.WritesAreLate(now):
+		return 0
+	case m.cfg.World.Leads():
 		return leadingRest
-	case m.cfg.World.WritesAreLate(now):
-		return comparingRest
 	}
-	return 0
+	return comparingRest
 }
 
 // reaches waits for the memory to get as far as a page, and reports whether that is of the log's own history.
