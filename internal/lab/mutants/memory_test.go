@@ -12,7 +12,7 @@ var memoryRules = []mutant{
 	memoryWithout("a page does not overwrite what the log has written since", "TestNoAnswerIsWrong",
 		"scan.go", "changed := p.changed[prints[i]]; changed", "changed := p.changed[prints[i]]; changed && false"),
 	memoryWithout("a later page does not either", "TestAllPagesOfAPartition",
-		"scan.go", "return s.step(func() error {\n\t\tif len(page.Cursor) == 0", "return s.step(func() error {\n\t\tif clear(p.changed); len(page.Cursor) == 0"),
+		"scan.go", "c, p := s.cache, &s.cache.partitions[s.lowest]\n\tvar prints", "c, p := s.cache, &s.cache.partitions[s.lowest]\n\tclear(p.changed)\n\tvar prints"),
 	memoryWithout("a scan ends once the cache has forgotten its partitions", "TestAScanThatBreaksOff",
 		"scan.go", "p.recordScan != s && p.idScan != s", "p.recordScan != s && p.idScan != s && !s.request.IDs"),
 	memoryWithout("the filter gets each generation that a scan has filled", "TestLoadedIDsAreKept",

@@ -86,26 +86,51 @@ func (m *Memory) scanStore(ctx context.Context, store cluster.Process) {
 	}
 }
 
+// runScan asks for each page before it takes the one before, so that the store and the log work at the same time.
 func (m *Memory) runScan(ctx context.Context, store cluster.Process, scan *resident.Scan) error {
-	for {
-		began := m.cfg.Clock.Monotonic()
-		page, ok := ask[*wire.Preloaded](ctx, m, store, pageTimeout, func(id uint64) {
-			request, active := scan.Request(), m.cfg.Layout.Current().Format
-			request.ID, request.WantsCeiling, request.Brief = id, request.WantsCeiling && active >= format.Fifth, request.IDs && active >= format.Sixth
-			m.cfg.World.Send(store, transport.Reads, &request)
-		})
-		if _, inTouch := m.cfg.Stores.Last(store); !ok && inTouch && scan.Request().IDs && ctx.Err() == nil {
-			continue // a scan of ids can take hours, so one lost message must not end it
-		}
-		arrived := m.cfg.Clock.Monotonic()
-		if !ok || page.Failure != "" || !m.reaches(ctx, page) {
-			return errNoPage
+	ctx, stop := context.WithCancel(ctx)
+	pages := make(chan *wire.Preloaded)
+	var asker sync.WaitGroup
+	defer asker.Wait()
+	defer stop()
+	asker.Go(func() { m.askForPages(ctx, store, scan, pages) })
+	for page := range pages {
+		if !m.reaches(ctx, page) {
+			break
 		}
 		if !scan.OnlyCompares() {
 			m.loadingUntil.Store(int64(m.cfg.Clock.Monotonic() + loadingLasts))
 		}
 		if done, err := m.take(scan, page); done || err != nil {
 			return err
+		}
+	}
+	return errNoPage
+}
+
+// askForPages passes on a scan's pages in order. It closes the channel after the last, or once one is missing.
+func (m *Memory) askForPages(ctx context.Context, store cluster.Process, scan *resident.Scan, pages chan<- *wire.Preloaded) {
+	defer close(pages)
+	for request := scan.Request(); ctx.Err() == nil; {
+		began, active := m.cfg.Clock.Monotonic(), m.cfg.Layout.Current().Format
+		page, ok := ask[*wire.Preloaded](ctx, m, store, pageTimeout, func(id uint64) {
+			sent := request
+			sent.ID, sent.WantsCeiling, sent.Brief = id, sent.WantsCeiling && active >= format.Fifth, sent.IDs && active >= format.Sixth
+			m.cfg.World.Send(store, transport.Reads, &sent)
+		})
+		if _, inTouch := m.cfg.Stores.Last(store); !ok && inTouch && request.IDs {
+			continue // a scan of ids can take hours, so one lost message must not end it
+		}
+		if !ok || page.Failure != "" {
+			return
+		}
+		arrived := m.cfg.Clock.Monotonic()
+		select {
+		case pages <- page:
+		case <-ctx.Done():
+		}
+		if request = scan.After(request, page); len(request.Cursor) == 0 {
+			return
 		}
 		restUntil := arrived + m.restPerPage(scan, arrived)*min(arrived-began, longestPage) // the store has been resting since it sent the page
 		clock.Sleep(ctx, restUntil-m.cfg.Clock.Monotonic())

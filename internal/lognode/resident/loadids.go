@@ -36,7 +36,6 @@ func (s *Scan) loadIDs(page *wire.Preloaded) error {
 	var after engine.Uptime
 	err := s.step(func() error {
 		if page.CeilingOfAll != nil {
-			s.request.WantsCeiling = false
 			for number := range s.request.Partitions.All() {
 				c.partitions[number].ceiling = page.CeilingOfAll
 			}

@@ -20,7 +20,7 @@ var errObsolete = errors.New("the cache has forgotten the partition since the sc
 
 // Scan reads from one store, page by page, while the log goes on: either the records of one partition,
 // or the settled ids of many. What the cache lacks is added, and what it has is compared. So the
-// first scan loads the cache, and each later one is its scrub. A Scan is for one goroutine.
+// first scan loads the cache, and each later one is its scrub. One goroutine may ask for pages while another takes them.
 //
 // The log wins over the store. A page is as of some position between the one at which the scan began and
 // the one at which the page is taken. The keys that the log wrote between those two are skipped, and all
@@ -160,11 +160,25 @@ func (s *Scan) Close() {
 	c.free(s.endGeneration().memory)
 }
 
-// Request asks for the next page. Only an answer to the latest request may be given to Take.
+// Request asks for the first page that has not been taken. It must not overlap with Take.
 func (s *Scan) Request() wire.Preload { return s.request }
 
-// Take reports whether the page was the last. The cache must have reached the page's position, and
-// the caller must have checked that it is one of the log's. After an error the scan cannot go on.
+// After asks for the page that follows the answer to a request. That answer need not have been taken yet.
+func (s *Scan) After(request wire.Preload, page *wire.Preloaded) wire.Preload {
+	request.Cursor, request.WantsCeiling = bytes.Clone(page.Cursor), request.WantsCeiling && page.CeilingOfAll == nil
+	if request.IDs || len(page.Cursor) == 0 || page.Cursor[0] != engine.NamespaceAccount {
+		return request
+	}
+	s.cache.mu.RLock()
+	defer s.cache.mu.RUnlock()
+	if s.cache.partitions[s.lowest].accounts.evicted {
+		request.Cursor = []byte{engine.NamespaceAccount + 1} // no more of them fit
+	}
+	return request
+}
+
+// Take must be given the pages in order, and reports whether the page was the last. The cache must have reached
+// the page's position, and the caller must have checked that it is one of the log's. After an error the scan cannot go on.
 //
 // It holds the locks only for short steps, so the log's entries and the other scans go on in between.
 func (s *Scan) Take(page *wire.Preloaded) (done bool, err error) {
@@ -173,7 +187,6 @@ func (s *Scan) Take(page *wire.Preloaded) (done bool, err error) {
 	} else if page.At.Index < s.request.At || page.At.Index > at {
 		return false, fmt.Errorf("the page is as of index %d, and not between %d and %d", page.At.Index, s.request.At, at)
 	}
-	s.request.Cursor = bytes.Clone(page.Cursor)
 	switch {
 	case !s.request.IDs:
 		err = s.takeRecords(page)
@@ -182,6 +195,7 @@ func (s *Scan) Take(page *wire.Preloaded) (done bool, err error) {
 	default:
 		err = s.compareIDs(page)
 	}
+	s.request = s.After(s.request, page)
 	return len(page.Cursor) == 0, err
 }
 
@@ -209,15 +223,12 @@ func (s *Scan) takeRecords(page *wire.Preloaded) error {
 			return err
 		}
 	}
-	return s.step(func() error {
-		if len(page.Cursor) == 0 {
-			p.recordsScanned = true
-			return errors.Join(c.endScan(&p.accounts), c.endScan(&p.holds))
-		}
-		if p.accounts.evicted && page.Cursor[0] == engine.NamespaceAccount {
-			s.request.Cursor = []byte{engine.NamespaceAccount + 1} // no more of them fit
-		}
+	if len(page.Cursor) > 0 {
 		return nil
+	}
+	return s.step(func() error {
+		p.recordsScanned = true
+		return errors.Join(c.endScan(&p.accounts), c.endScan(&p.holds))
 	})
 }
 
