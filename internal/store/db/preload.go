@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"holdout/internal/cluster"
@@ -23,6 +24,9 @@ const (
 	preloadPageBlocks  = 512
 	usualIDsInBlock    = 96
 )
+
+// A page of ids is read on a third of the cores. More goroutines than mostReaders would only wait for the disk or the log.
+const coresPerReader, mostReaders = 3, 4
 
 // ErrNotArchived says that the same Preload will succeed in a few seconds.
 var ErrNotArchived = errors.New("the store has not yet archived the ids up to that position")
@@ -99,19 +103,21 @@ func (v *View) preloadIDs(q *wire.Preload, summed *idCeiling, page *wire.Preload
 			return v.DB.Check(err)
 		}
 	}
-	if first > 0 { // so there are many, and to grow the list would cost as much as reading them
-		page.IDs = make([]wire.SettledID, 0, preloadPageBlocks*usualIDsInBlock)
+	shares, visitors := make([]idShare, min(max(runtime.GOMAXPROCS(0)/coresPerReader, 1), mostReaders)), []ids.Visitor{}
+	for i := range shares {
+		if first > 0 { // so there are many, and to grow the list would cost as much as reading them
+			shares[i].ids = make([]wire.SettledID, 0, preloadPageBlocks*usualIDsInBlock/len(shares))
+		}
+		visitors = append(visitors, shares[i].visitor(q.Partitions, v.At.Horizon()))
 	}
-	horizon, seen := v.At.Horizon(), uint64(0)
-	next, more, err := archive.Scan(first, preloadPageBlocks, func(key []byte, hash uint64, until int64) {
-		if !q.Partitions.Has(cluster.PartitionOfHash(hash)) {
-			return
-		}
-		if seen++; engine.Uptime(until) > horizon {
-			page.IDs = append(page.IDs, wire.SettledID{Hash: hash, ForgetAt: engine.Uptime(until)})
-			page.Ceiling.Raise(key)
-		}
-	})
+	next, more, err := archive.Scan(first, preloadPageBlocks, visitors...)
+	var seen uint64
+	var lists [][]wire.SettledID
+	for i := range shares {
+		lists, seen = append(lists, shares[i].ids), seen+shares[i].seen
+		page.Ceiling.Merge(&shares[i].ceiling)
+	}
+	page.IDs = slices.Concat(lists...)
 	if more {
 		page.Cursor = codec.AppendUint(codec.AppendUint(nil, v.DB.archives.opening), next)
 	}
@@ -119,6 +125,25 @@ func (v *View) preloadIDs(q *wire.Preload, summed *idCeiling, page *wire.Preload
 		page.IDsLeft = seen * (max(v.archived[SettledIDs].End(), next) - next) / preloadPageBlocks
 	}
 	return v.DB.Check(err)
+}
+
+// idShare is what one goroutine has read of a page of ids.
+type idShare struct {
+	ids     []wire.SettledID
+	seen    uint64 // also counts those that are forgotten
+	ceiling idceiling.Ceiling
+}
+
+func (s *idShare) visitor(wanted cluster.PartitionSet, horizon engine.Uptime) ids.Visitor {
+	return func(key []byte, hash uint64, until int64) {
+		if !wanted.Has(cluster.PartitionOfHash(hash)) {
+			return
+		}
+		if s.seen++; engine.Uptime(until) > horizon {
+			s.ids = append(s.ids, wire.SettledID{Hash: hash, ForgetAt: engine.Uptime(until)})
+			s.ceiling.Raise(key)
+		}
+	}
 }
 
 // ceilingOfIDs is at or above every id in the view's archive. It reads those that the saved sums have yet

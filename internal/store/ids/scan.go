@@ -3,6 +3,8 @@ package ids
 import (
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"holdout/internal/cluster"
 	"holdout/internal/store/damage"
 )
@@ -10,18 +12,28 @@ import (
 // Scanner is a snapshot that can be read from end to end. That reads each block once, whereas
 // partitions share blocks, so a walk through one after another would read each dozens of times.
 type Scanner interface {
-	Scan(first uint64, blocks int, visit func(key []byte, hash uint64, until int64)) (next uint64, more bool, err error)
+	Scan(first uint64, blocks int, visitors ...Visitor) (next uint64, more bool, err error)
 }
 
-// Scan visits the key of each record in so many blocks from first on, with its hash and the time at which it lapses.
+// A Visitor is given a record's key and hash, and the time at which it lapses.
+type Visitor func(key []byte, hash uint64, until int64)
+
+// Scan visits the key of each record in so many blocks from first on. Each visitor gets a share of them, on a goroutine of its own.
 // While the archive stays open, a scan may go on from next in a later snapshot, as a walk may.
 // So it announces as many blocks again, which the disk then reads while the caller is busy with these.
-func (s *Snapshot) Scan(first uint64, blocks int, visit func(key []byte, hash uint64, until int64)) (next uint64, more bool, err error) {
+func (s *Snapshot) Scan(first uint64, blocks int, visitors ...Visitor) (next uint64, more bool, err error) {
 	first = max(first, s.First())
 	next = max(first, min(first+uint64(blocks), s.end))
-	s.announceExtent(extent{first, min(next+uint64(blocks), s.end)})
-	err = s.readBlocks(first, next, func(_, hash uint64, key, value []byte) { visit(key, hash, s.archive.Until(value)) })
-	return next, next < s.end, err
+	var readers errgroup.Group
+	for i, visit := range visitors {
+		edge := func(i int) uint64 { return first + (next-first)*uint64(i)/uint64(len(visitors)) }
+		readers.Go(func() error {
+			s.announceExtent(extent{edge(i), edge(i + 1)})
+			s.announceExtent(extent{edge(i) + uint64(blocks), min(edge(i+1)+uint64(blocks), s.end)})
+			return s.readBlocks(edge(i), edge(i+1), func(_, hash uint64, key, value []byte) { visit(key, hash, s.archive.Until(value)) })
+		})
+	}
+	return next, next < s.end, readers.Wait()
 }
 
 // announceExtent goes in small steps, since the kernel cuts a long announcement short.
