@@ -1,11 +1,14 @@
 package ids
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/cluster"
 )
 
 // coldDisk counts how often a reader would wait for a disk that works on all announced reads at once.
@@ -122,5 +125,32 @@ func TestAScanHasItsNextBlocksReadMeanwhile(t *testing.T) {
 	})
 	if s.End() <= blocks || waits != 1 {
 		t.Errorf("two steps through %d blocks waited %d times", s.End(), waits)
+	}
+}
+
+// An id that a scan left out would pass for new at a log, and be paid twice.
+func TestAScanVisitsEachRecordOnceHoweverManyShareIt(t *testing.T) {
+	t.Parallel()
+	s, _ := openCold(t)
+	var want []uint64
+	err := s.ReadBlocks(0, s.End(), func(_ uint64, _ cluster.Partition, key, _ []byte) { want = append(want, s.archive.Secret.Hash(key)) })
+	if err != nil || len(want) == 0 {
+		t.Fatal(len(want), err)
+	}
+	slices.Sort(want)
+	for _, c := range []struct{ blocks, visitors int }{{64, 1}, {64, 3}, {7, 4}, {2, 4}} {
+		got := make([][]uint64, c.visitors)
+		var visitors []Visitor
+		for i := range got {
+			visitors = append(visitors, func(_ []byte, hash uint64, _ int64) { got[i] = append(got[i], hash) })
+		}
+		for next, more := uint64(0), true; more; {
+			if next, more, err = s.Scan(next, c.blocks, visitors...); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if all := slices.Sorted(slices.Values(slices.Concat(got...))); !slices.Equal(all, want) {
+			t.Errorf("%+v: it has visited %d records of %d", c, len(all), len(want))
+		}
 	}
 }
