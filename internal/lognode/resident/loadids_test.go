@@ -285,3 +285,43 @@ func BenchmarkLoadIDs(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkLoadAccounts loads -accounts of them from eight stores, likewise.
+func BenchmarkLoadAccounts(b *testing.B) {
+	const stores, recordsPerPage = 8, 32 << 10
+	_, account, _ := filled(b, 0, 0)
+	var records [cluster.Partitions][]engine.Effect
+	for n := range uint64(*benchAccounts) {
+		key := numberedKey('a', n)
+		p := cluster.PartitionOf(secret, key)
+		records[p] = append(records[p], engine.Effect{Key: key, Value: account})
+	}
+	for p := range records { // a page lies in one piece
+		for i := range records[p] {
+			records[p][i].Key = slices.Clone(records[p][i].Key)
+		}
+	}
+	for b.Loop() {
+		c := emptyCache(b, 100*int64(*benchAccounts))
+		var scans sync.WaitGroup
+		for store := range stores {
+			scans.Go(func() {
+				for p := store; p < cluster.Partitions; p += stores {
+					var partition cluster.PartitionSet
+					partition.Add(cluster.Partition(p))
+					s := c.BeginScan(partition)
+					for page := range slices.Chunk(records[p], recordsPerPage) {
+						if _, err := s.Take(&wire.Preloaded{At: c.Position(), Records: page, Cursor: page[0].Key}); err != nil {
+							b.Error(err)
+						}
+					}
+					_, _ = s.Take(&wire.Preloaded{At: c.Position()})
+					s.Close()
+				}
+			})
+		}
+		scans.Wait()
+		c.Reset(logpos.Position{})
+	}
+	b.ReportMetric(float64(b.N**benchAccounts)/b.Elapsed().Seconds()/1e6, "million/s")
+}
