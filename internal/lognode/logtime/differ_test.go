@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"holdout/internal/lab/known"
 )
 
 // All clocks are set wrongly, and then a minority run wrong. Those choose which
@@ -48,8 +46,18 @@ func TestOneWrongClockAmongClocksThatDifferGivesNoLockTwoHolders(t *testing.T) {
 }
 
 func TestTwoWrongClocksOfFiveThatDifferEndNoHoldEarly(t *testing.T) {
-	for _, seed := range []uint64{961, 981} {
-		known.Bug(t, "far-clock-ends-a-hold-early", "early", endsEarly("a hold", afterClocksDiffered(t, seed, math.MaxInt).holdEarly, 0))
+	for _, seed := range []uint64{961, 981, 1661, 3326, 3729, 12910} {
+		afterClocksDiffered(t, seed, math.MaxInt).expectNoHoldEarly(fmt.Sprint("seed ", seed))
+	}
+}
+
+func TestLinksThatBecomeShortAfterClocksRanWrongEndNoHoldEarly(t *testing.T) {
+	for _, seed := range seedsWith(66, 232, 279) {
+		b := afterClocksDiffered(t, seed, math.MaxInt)
+		for _, p := range b.places {
+			p.rate, p.out, p.back = 1, grain, grain
+		}
+		b.run(1500 * time.Millisecond).expectNoHoldEarly(fmt.Sprint("seed ", seed))
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 // A hold that ends early lets its money be spent, while one that ends late only keeps it waiting.
 // So holds go by the slowest believable clock, which falls behind the log's time in two ways.
 //
-// The margin covers the errors that do not add up: those of a leader's clock that has just gone wrong.
+// The margin covers the errors that do not add up: those of a leader's clock that has just gone wrong, and the differences between right clocks.
 //
 // The lag covers those that do. Fewer than half of all places may have wrong clocks, but they can be most of those in touch.
 // So time has provably passed only if half of all places have seen it pass, since one of those is right.
@@ -23,8 +23,8 @@ const (
 	unprovenPart = 11
 	// mostLost bounds what is remembered against a clock, so that one old error does not slow the holds for long.
 	mostLost = engine.Time(200 * time.Millisecond)
-	// A stamp may be an allowance behind, and the end an allowance ahead. A round trip comes on top, which may take 300 ms.
-	leastMargin, widestMargin = 2 * time.Duration(allowance), 500 * time.Millisecond
+	// A stamp may be an allowance behind, and the end an allowance ahead. A round trip comes on top, which may take 300 ms, and the ticks that measure it.
+	leastMargin, widestMargin = 2 * time.Duration(allowance), 600 * time.Millisecond
 )
 
 // lose notes that the clock was put forward.
@@ -102,7 +102,13 @@ func (p *Pace) paceHolds() {
 	c, m := p.clocks, &p.now
 	m.HoldLag, m.HoldsSlowed = m.HoldLag+time.Duration(c.unproven-p.unproven), c.tooFew()
 	p.unproven = c.unproven
-	m.setHoldMargin(min(leastMargin+c.tripToMost, widestMargin))
+	p.longestTrip, p.strayed = max(p.longestTrip, c.longestTrip), p.strayed || c.doubt > 0
+	trip := c.longestTrip
+	if p.strayed { // what the stopwatch has gained over a long link stays gained when that link is gone
+		trip = p.longestTrip
+	}
+	unproven := time.Duration(max(m.Time-m.Proven-allowance, 0)) // a far clock may have borne out an own one that races
+	m.setHoldMargin(min(leastMargin+trip+unproven, widestMargin))
 }
 
 // setHoldMargin widens the margin no faster than time passes, so a hold that was found due stays due.
@@ -112,8 +118,12 @@ func (m *Moment) setHoldMargin(margin time.Duration) {
 	m.HoldMargin = time.Duration(holdTime - m.holdsDueBy)
 }
 
-// measureTrips bounds the round trip to most places by the ticks, since the own clock may be wrong.
+// measureTrips bounds the longest round trip to a place in touch by the ticks, since the own clock may be wrong.
+// A far clock can be ahead by that much unnoticed, and wrong clocks can make it the median.
 func (c *Clocks) measureTrips() {
-	ticks := c.median(roundsKept, roundsKept, func(s *source) engine.Time { return engine.Time(s.answered + 1 - s.round) })
-	c.tripToMost = time.Duration(min(max(ticks, 0), roundsKept)) * TickEvery
+	var ticks int64
+	for _, s := range c.places {
+		ticks = max(ticks, s.answered+1-s.round)
+	}
+	c.longestTrip = time.Duration(min(ticks, roundsKept)) * TickEvery
 }

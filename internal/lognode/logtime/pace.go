@@ -25,6 +25,9 @@ type Pace struct {
 	now    Moment
 
 	unproven engine.Time // of the clocks, as last added to the HoldLag
+
+	longestTrip time.Duration // so far
+	strayed     bool          // the stopwatch has left the own clock, and may have gone from a slow right one to a fast one
 }
 
 // Moment is what a leader knows of the time.
@@ -108,8 +111,8 @@ func (p *Pace) Now() Moment {
 	}
 	m.Passed, m.stopwatch = m.Passed+time.Duration(max(0, stopwatch-m.stopwatch)), max(m.stopwatch, stopwatch)
 	m.Time, m.Sure, m.Reached = max(m.Time, stopwatch+p.base), sure, c.reached
-	p.paceHolds()
 	p.paceProofs()
+	p.paceHolds()
 	switch {
 	case sure:
 		m.Latest = m.Time

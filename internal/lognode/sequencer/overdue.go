@@ -11,7 +11,7 @@ import (
 )
 
 // sweepAllowance is how far the sweep may be behind before a hold counts as overdue.
-// With the widest margin, that is the second within which an expired hold must be released.
+// It shrinks beside a wide margin, so that the two stay within the second in which an expired hold must be released.
 const sweepAllowance = 500 * time.Millisecond
 
 // watermark is the time, on the clock of the holds, through which every hold that was due is known to have ended.
@@ -49,7 +49,7 @@ func (s *Sequencer) watchForOverdueHolds() {
 
 // holdsMayBeOverdue is also true in a new term, until every store has answered.
 func (s *Sequencer) holdsMayBeOverdue() bool {
-	return s.swept.lowest < s.holdsDueBy()-engine.Time(sweepAllowance)
+	return s.swept.lowest < s.holdsDueBy()-engine.Time(min(sweepAllowance, time.Second-s.now.HoldMargin))
 }
 
 // holdsDueBy is the latest due time of a hold that may be released now.
