@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"holdout/internal/engine"
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/db"
@@ -51,11 +50,10 @@ func TestAStoreThatBeganToCopyFromADamagedPeerStillUsesItsCheckpoint(t *testing.
 					seen = errors.New("it does not serve")
 				}
 			}
-			if peerRuns {
-				known.Bug(t, "copy-forgoes-the-checkpoint", "it does not serve", seen)
-			} else if seen != nil {
-				t.Error(seen)
+			if seen != nil {
+				t.Fatal(seen)
 			}
+			l.expectSiteAt([]*running{s}, l.Last())
 		}))
 	}
 }

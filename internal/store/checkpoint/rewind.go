@@ -185,6 +185,9 @@ func (k *Keeper) dropStagingDatabases(d *db.DB) {
 		}
 		names, _ := k.Dir.Files.List(k.Dir.Root)
 		for _, name := range storedir.WithPrefix(names, storedir.StagingPrefix) {
+			if name == ReconstructionDraft && d.Partitions().Rebuilding { // it may be of the previous database, and in use
+				continue
+			}
 			_ = k.Dir.RemoveStaging(k.Dir.Files.PathJoin(k.Dir.Root, name)) // or at the next start
 		}
 	})

@@ -73,12 +73,15 @@ func (a *Repairer) bequestToPatchWith(current *db.DB) (*db.DB, db.Inheritance) {
 // returnToPrevious gives up an unfinished database, and makes the previous one current again, so that the next rebuild inherits from that.
 func (a *Repairer) returnToPrevious(ctx context.Context, unfinished *db.DB) error {
 	a.Log.Warn("beginning the catch-up again from the previous database, since its only source is damaged")
-	return a.reopen(unfinished, func() error {
-		if err := a.setAside(ctx, unfinished); err != nil || !a.Dir.HasPrevious() {
-			return err
-		}
-		return a.Dir.Rename(a.Dir.Previous(), a.Dir.Current())
-	})
+	return a.reopen(unfinished, func() error { return a.makePreviousCurrent(ctx, unfinished) })
+}
+
+// makePreviousCurrent is for when the unfinished database is closed.
+func (a *Repairer) makePreviousCurrent(ctx context.Context, unfinished *db.DB) error {
+	if err := a.setAside(ctx, unfinished); err != nil || !a.Dir.HasPrevious() {
+		return err
+	}
+	return a.Dir.Rename(a.Dir.Previous(), a.Dir.Current())
 }
 
 // lineageUpTo asks peers for the terms before a position, which every copy takes over. Otherwise, once all stores had been

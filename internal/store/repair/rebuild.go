@@ -54,6 +54,8 @@ type Repairer struct {
 	previous       previousWatch
 	triedFallback  bool
 	reconstruction *reconstruction // nil unless one has begun for the present database
+	ofPrevious     *reconstruction // likewise for the previous one
+	hasReturned    bool            // to a previous one that it had reconstructed
 	verifying      *db.DB          // the last database whose inherited files it has begun to check
 
 	running    context.Context // ends with ShutDown
@@ -98,6 +100,10 @@ func (a *Repairer) Step(ctx context.Context) error {
 		a.inService = false
 	} else if err := a.enterService(d); err != nil {
 		return err
+	}
+	if mend := a.reconstructPrevious(ctx, d, problem); mend != nil {
+		a.Log.Warn("giving up the copy, since it lacks a source and the previous database has an intact checkpoint")
+		return a.reopen(d, mend)
 	}
 	if err := a.tendPrevious(ctx, d); err != nil || problem == nil {
 		return err

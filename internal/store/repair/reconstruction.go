@@ -10,6 +10,8 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
+	"holdout/internal/store/storeconf"
+	"holdout/internal/wire"
 )
 
 // A reconstruction runs in the background, because it reads the whole database, and a peer may come back meanwhile.
@@ -42,7 +44,7 @@ func (a *Repairer) reconstructionIsHopeless() bool {
 func (a *Repairer) reconstruct(old *db.DB, receipt logpos.Position) (mend func() error) {
 	if a.reconstruction == nil {
 		if receipt.Index > db.Genesis && (old == nil || old.FlushedIndex() <= receipt.Index) {
-			a.reconstruction = a.beginReconstruction(old, receipt)
+			a.reconstruction = a.beginReconstruction(a.Environment, old, receipt)
 		}
 		return nil
 	}
@@ -54,7 +56,44 @@ func (a *Repairer) reconstruct(old *db.DB, receipt logpos.Position) (mend func()
 	return func() error { return checkpoint.StageReconstruction(a.Dir, job.from) }
 }
 
-func (a *Repairer) beginReconstruction(old *db.DB, receipt logpos.Position) *reconstruction {
+// reconstructPrevious is reconstruct for a database that was set aside for a copy which cannot finish, as when its source has met a bad block.
+// The copy goes on meanwhile, so a source that was only restarting costs nothing. A process returns only once, lest it go round in circles.
+func (a *Repairer) reconstructPrevious(ctx context.Context, copying *db.DB, problem error) (mend func() error) {
+	job := a.ofPrevious
+	if problem != ErrRebuilding || copying == nil || copying.Quarantined() != nil {
+		a.abandon(&a.ofPrevious)
+		return nil
+	}
+	if a.hasReturned || !a.progress.LacksSource() || job != nil && (!job.hasEnded() || job.err != nil) {
+		return nil
+	}
+	receipt, _ := a.Dir.Receipt(a.Dir.Previous())
+	if !a.couldGoOnFrom(receipt) {
+		return nil
+	}
+	if job == nil {
+		previous := a.Environment
+		previous.Dir.UsePrevious = true
+		a.ofPrevious = a.beginReconstruction(previous, nil, receipt)
+		return nil
+	}
+	a.ofPrevious, a.hasReturned = nil, true
+	return func() error {
+		if err := a.makePreviousCurrent(ctx, copying); err != nil {
+			return err
+		}
+		return checkpoint.StageReconstruction(a.Dir, job.from)
+	}
+}
+
+// couldGoOnFrom reports whether a sound database at a position would catch up from the log, and need no copy.
+func (a *Repairer) couldGoOnFrom(at logpos.Position) bool {
+	era := a.layout.Current().Era
+	givenUp := at.Term.Era() < era.Number && !era.Had(at) || at.Index < a.databases.LastRepair()
+	return at.Index > db.Genesis && a.base >= db.Genesis && wire.Reaches(at.Index, a.base) && !givenUp
+}
+
+func (a *Repairer) beginReconstruction(env storeconf.Environment, old *db.DB, receipt logpos.Position) *reconstruction {
 	ctx, cancel := context.WithCancel(context.Background())
 	enough := func(has cluster.PartitionSet) error { return a.checkPeersHaveTheRest(ctx, old, has) }
 	job := &reconstruction{cancel: cancel, done: make(chan struct{})}
@@ -62,7 +101,7 @@ func (a *Repairer) beginReconstruction(old *db.DB, receipt logpos.Position) *rec
 		defer close(job.done)
 		job.err = context.Canceled
 		for pause := a.Tuning.ReconstructAfter; clock.Sleep(ctx, pause); pause = checkpoint.IdleFlushes * a.Tuning.FlushEvery {
-			if job.from, job.err = checkpoint.DraftReconstruction(ctx, a.Environment, receipt, enough); job.err == nil || ctx.Err() != nil {
+			if job.from, job.err = checkpoint.DraftReconstruction(ctx, env, receipt, enough); job.err == nil || ctx.Err() != nil {
 				return
 			}
 			checkpoint.RemoveReconstructionDraft(a.Dir)
@@ -91,8 +130,13 @@ func (a *Repairer) checkPeersHaveTheRest(ctx context.Context, old *db.DB, has cl
 
 // abandonReconstruction comes before the damaged database is moved.
 func (a *Repairer) abandonReconstruction() {
-	if job := a.reconstruction; job != nil {
-		a.reconstruction = nil
+	a.abandon(&a.reconstruction)
+	a.abandon(&a.ofPrevious)
+}
+
+func (a *Repairer) abandon(begun **reconstruction) {
+	if job := *begun; job != nil {
+		*begun = nil
 		job.cancel()
 		<-job.done
 		checkpoint.RemoveReconstructionDraft(a.Dir)
