@@ -52,7 +52,7 @@ func TestTwoWrongClocksOfFiveThatDifferEndNoHoldEarly(t *testing.T) {
 }
 
 func TestLinksThatBecomeShortAfterClocksRanWrongEndNoHoldEarly(t *testing.T) {
-	for _, seed := range seedsWith(66, 232, 279) {
+	for _, seed := range seedsWith(66, 232, 279, 13547) {
 		b := afterClocksDiffered(t, seed, math.MaxInt)
 		for _, p := range b.places {
 			p.rate, p.out, p.back = 1, grain, grain

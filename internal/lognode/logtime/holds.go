@@ -104,8 +104,8 @@ func (p *Pace) paceHolds() {
 	p.unproven = c.unproven
 	p.longestTrip, p.strayed = max(p.longestTrip, c.longestTrip), p.strayed || c.doubt > 0
 	trip := c.longestTrip
-	if p.strayed { // what the stopwatch has gained over a long link stays gained when that link is gone
-		trip = p.longestTrip
+	if p.strayed { // what the stopwatch has gained over a long link stays gained when that link is gone, and clocks are compared only once a tick
+		trip = p.longestTrip + TickEvery
 	}
 	unproven := time.Duration(max(m.Time-m.Proven-allowance, 0)) // a far clock may have borne out an own one that races
 	m.setHoldMargin(min(leastMargin+trip+unproven, widestMargin))
