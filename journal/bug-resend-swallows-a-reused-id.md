@@ -15,10 +15,13 @@ A RESEND that repeats an id from before the fork gets ERR if that much could hav
 | refuse any id in the older half of its retention. Not built | It misses a loss of over half the retention, as in the tester's script |
 | refuse every repeat under RESEND. Not built | The runbook has clients resend more than was lost, so every recovery would need lookups |
 
+The first fix asked this only of an exact repeat. The same tester then lost a sweep with ALL: its RESEND names the amount and got IDCONFLICT, whose remedy replayed the old sweep as a survivor.
+The new error now comes before every other answer, including the SETTLED of an id that a RELEASE had barred.
+
 An id from after the fork is never refused. Its time is that of its first RESEND, so the client would have taken it for another's, and paid twice.
 
 **Cost.** A field of format 10, during the pause. After a restore of a backup that is older than `id_retention`, each listed write that has survived needs that lookup.
 
-**Test.** `TestARESENDIsNotTakenForARepeatOfAnIDThatItsHistoryHadForgotten`.
+**Tests.** `TestARESENDIsNotTakenForARepeatOfAnIDThatItsHistoryHadForgotten` and `TestAnOldIDGetsItsOwnErrorWhateverItWasUsedFor`.
 
 Index: the books | a RESEND of an id that the lost history may have used anew now gets ERR, where it silently paid nothing

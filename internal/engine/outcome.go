@@ -21,12 +21,12 @@ var (
 // repeat answers a command whose id is already decided, and whose legs name these accounts.
 func (m *machine) repeat(d *schema.Decision, arguments schema.Fingerprint, accounts command.List) Reply {
 	switch {
+	case m.mayHaveBeenUsedAnew(d):
+		return replyOldID
 	case d.State == schema.StateVoided || d.Arguments != arguments:
 		return replyIDConflict
 	case d.State.Refused():
 		return refusalOf(d, accounts)
-	case m.mayHaveBeenUsedAnew(d):
-		return replyOldID
 	}
 	return m.success(d, true)
 }
