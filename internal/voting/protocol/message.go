@@ -102,7 +102,7 @@ type VoteReply struct {
 	Objection Objection
 	Suspect   bool
 	Ticket    Ticket          // with a pre-vote that is granted, or the objection NoTicket
-	Last      logpos.Position // the synced end of a site's log, with the first grant of a vote
+	Last      logpos.Position // the synced end of a site's log, with a ticket or the first grant of a vote
 }
 
 // TakeOver tells a site that the leader of Term has resigned in its favour.
