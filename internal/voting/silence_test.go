@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -23,6 +24,20 @@ func TestADeadSiteIsNotSaidToBeSlow(t *testing.T) {
 		n.lead.timeline.Add(1, 100, 0)
 		if why := n.judgeSite(2, false, false); !strings.Contains(why, want) {
 			t.Errorf("a site that was heard %v ago is dropped as %q, want %q", late-heard, why, want)
+		}
+	}
+}
+
+func TestTheTimeBetweenProbesIsNoGapOfALinkBetweenFollowers(t *testing.T) {
+	for between, counts := range map[time.Duration]bool{probeEvery + 2*TickEvery: false, 2 * probeEvery: true} {
+		b := newBench(1, 2)
+		b.run(5 * time.Second)
+		for range 3 {
+			b.receive(2, &protocol.Probe{Sent: b.now})
+			b.run(between)
+		}
+		if gap := b.links[2].LongestGap(b.awake); (gap != 0) != counts {
+			t.Errorf("with %v between probes, the longest gap is %v", between, gap)
 		}
 	}
 }

@@ -127,6 +127,15 @@ func (n *Node) seemsDead(h quorum.Host) bool {
 	}) == 0
 }
 
+// idleGap is how long a sound link may go without a message, if no heartbeats cross it. Such gaps
+// must not count in seemsDead, or a site that has only lately begun to lead would be missed later than any other.
+func (n *Node) idleGap(h quorum.Host) time.Duration {
+	if n.lead != nil || h == n.currentLeader() {
+		return 0
+	}
+	return probeEvery + n.cfg.Timing.Heartbeat
+}
+
 // resendAllowance is how much longer a site is waited for if more than one probe had lately been lost or late, as of its
 // last answer. TCP doubles its wait with each loss of one packet, so such a link will now and then stall for over a second.
 func (n *Node) resendAllowance(h quorum.Host) time.Duration {

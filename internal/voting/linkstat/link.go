@@ -28,9 +28,11 @@ type Link struct {
 // New returns a link whose silence counts from the given time.
 func New(silentFrom time.Duration) Link { return Link{heard: silentFrom, spoke: silentFrom} }
 
-// NoteMessage records a message of any kind.
-func (l *Link) NoteMessage(now time.Duration) {
-	l.gaps.Add(now-l.spoke, now)
+// NoteMessage records a message of any kind. A gap of up to idle before it says nothing of the link.
+func (l *Link) NoteMessage(now, idle time.Duration) {
+	if gap := now - l.spoke; gap > idle {
+		l.gaps.Add(gap, now)
+	}
 	l.spoke = now
 }
 
