@@ -65,8 +65,9 @@ The first version had a store go by any frame of its own log. That log keeps tal
 Its word is now taken as a vote's is, if the entry is of the term just before. No earlier leader can replace such an entry, and its acknowledgement commits nothing, so no rule of safety changed.
 In the simulator, with that site 120 ms away, writes resume within 560 ms in all eight tellings of `far_voter_is_not_probed`, and before in none.
 
-The first version did this after every election ("voting: spare a site that was too far to vote Raft's probe"). Thirteen existing stories then failed. In the two that we read, other random numbers had given another site the lead, which then moved for speed in the middle of the story.
-**We did not read the other eleven.** In one telling of `huge_write_on_a_failed_link_costs_only_time`, writes did not resume in 90 s, which may be a fault that today's dice miss. The rule now applies only after a tie, the one case in which it gains.
+The first version did this after every election ("voting: spare a site that was too far to vote Raft's probe"). Thirteen existing tests of the simulator then failed. In two, other random numbers had made the lead move for speed in the middle of the story, and we did not read ten.
+**The last shows an open fault, with or without this change.** Of three sites, one has a link of 1.1 Mbit/s under a write of 4 MB, and another's disk stalls. Writes did not resume within 90 s in 74 of 150 tellings, which the dice of `huge_write_on_a_failed_link_costs_only_time` miss.
+The rule now applies only after a tie, the one case in which it gains.
 
 **The time between two followers' probes no longer counts as a gap of their link.** The last but one site is dropped after 500 ms of silence, or 2.5 times its longest gap. Probes come 200 to 240 ms apart, so a leader of less than a minute was dropped after 575 to 640 ms. The 500 ms stay.
 
@@ -83,8 +84,6 @@ The full peak, with 100,000 accounts and 16 cores for the whole cluster, in thre
 
 In the first pair the host took cores, and writes were already up to 4.7 s and 1.2 s late before the first loss. Only the third pair had a calm host. The processor time of the runs was the same within 1%.
 We did not measure the two windows apart, nor the two changes to the voting core on real processes.
-
-BURST
 
 ## What stands in the way
 
