@@ -140,14 +140,17 @@ func (buf *Buffer) Add(now time.Duration, e *expanded.Records, fed cluster.Parti
 // allocation of megabytes can be made to help the collector first, and every fetch would wait.
 func (buf *Buffer) nextSegment(now time.Duration) *Segment {
 	buf.mu.RLock()
-	needed := buf.open == nil || buf.hasHadItsShare(now, buf.open)
+	needed, size := buf.open == nil || buf.hasHadItsShare(now, buf.open), buf.lastSize
+	if needed && buf.open != nil && buf.isReplaying() {
+		size = size.times(min(replayGrowth, float64(buf.MaxBytes/segmentsPerBuffer)/float64(buf.open.UsedBytes())))
+	}
 	buf.mu.RUnlock()
 	if needed {
 		select {
 		case spare := <-buf.spares:
-			return spare.successor(now, buf.lastSize)
+			return spare.successor(now, size)
 		default:
-			return newSegment(now, buf.lastSize)
+			return newSegment(now, size)
 		}
 	}
 	return nil
@@ -157,8 +160,15 @@ func (buf *Buffer) hasHadItsShare(now time.Duration, open *Segment) bool {
 	if at := buf.applied.Index; at == buf.runs.last || buf.runs.isWithinOne(at) {
 		return at == buf.runs.last
 	}
-	return now-open.born >= buf.Keep/segmentsPerBuffer || open.UsedBytes() >= buf.MaxBytes/segmentsPerBuffer
+	return now-open.born >= buf.Keep/segmentsPerBuffer || open.UsedBytes() >= buf.MaxBytes/segmentsPerBuffer || buf.isReplaying() && open.isNearlyFull()
 }
+
+// replayGrowth is how much more room each segment of a replay has than the one before, up to its share.
+const replayGrowth = 4
+
+// isReplaying says that entries come as fast as they can be added, and nothing tells how many a segment will get. One that
+// grew meanwhile would be copied into fresh memory again and again, so each ends before it has to.
+func (buf *Buffer) isReplaying() bool { return buf.applied.Index < buf.runs.last }
 
 // Seal picks the next segment for the redo log, if it is old or in the way, or if everything must go.
 // The layers below can from now on not be stopped within it.

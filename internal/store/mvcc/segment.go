@@ -78,6 +78,13 @@ func (seg *Segment) size() segmentSize {
 	return segmentSize{len(seg.data), len(seg.versions), len(seg.listings.entries), len(seg.expiring), len(seg.holds), len(seg.states)}
 }
 
+func (s segmentSize) times(factor float64) segmentSize {
+	scale := func(n int) int { return int(factor * float64(n)) }
+	return segmentSize{scale(s.data), scale(s.versions), scale(s.listings), scale(s.expiring), scale(s.holds), scale(s.states)}
+}
+
+func (seg *Segment) isNearlyFull() bool { return len(seg.data) >= cap(seg.data)*3/4 }
+
 // newSegment makes a segment with a little more room than the one before needed.
 func newSegment(now time.Duration, before segmentSize) *Segment {
 	return new(Segment).successor(now, before)
