@@ -24,9 +24,11 @@ import (
 const MostAhead = 2
 
 // WorthAhead is that number for some entries, or zero if they are so small that a hand-off would cost more than it saves.
+// A backlog, as after a restart, is worth it with smaller entries, since everything waits for its end and the other goroutines stay awake.
 func WorthAhead(entries, bytes int) int {
 	const leastBytes = 32 << 10 // some 300 payments, or 150 µs
-	if bytes < entries*leastBytes {
+	const backlogBytes, leastBytesInBacklog = 512 << 10, 2 << 10
+	if bytes < entries*leastBytes && (bytes < backlogBytes || bytes < entries*leastBytesInBacklog) {
 		return 0
 	}
 	return MostAhead
