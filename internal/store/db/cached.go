@@ -1,6 +1,7 @@
 package db
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -80,9 +81,9 @@ func (v *View) offerToCache(key, value []byte) {
 	}
 }
 
-// maxWarmers is how many goroutines fill the table after a start. Until it is full each
-// read costs thirty times as much, and one would get little time beside the fetch workers.
-const maxWarmers = 8
+// firstWarmers is how many goroutines fill the table after a start. Until it is full each read costs thirty times as much,
+// and one would get little time beside the fetch workers. More than half of the cores would leave those next to none.
+func firstWarmers() int { return min(max(min(runtime.NumCPU(), runtime.GOMAXPROCS(0))/2, 2), 8) }
 
 // gentleWarming is how long a store that nobody asks warms at half speed. Just after a start it replays
 // as fast as it can into an empty buffer, and the table grows. It is short,

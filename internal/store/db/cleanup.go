@@ -2,7 +2,6 @@ package db
 
 import (
 	"errors"
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,7 +28,7 @@ const (
 func (d *DB) cleanUp() {
 	defer close(d.cleanedUp)
 	var warm cluster.PartitionSet
-	warmers, warmersRest := min(maxWarmers, runtime.GOMAXPROCS(0)), 0
+	warmers, warmersRest := firstWarmers(), 0
 	for pause := time.Duration(0); clock.Sleep(d.closing, pause) && d.Quarantined() == nil; {
 		parts := d.Partitions()
 		// The buffer may have effects on a stale partition until Pebble has passed the drop.
