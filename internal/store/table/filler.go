@@ -27,6 +27,7 @@ func (f *Filler) Add(key []byte, hash uint64, value []byte) {
 
 // Flush fills the table with the records that have been added.
 func (f *Filler) Flush() {
+	f.table.populateAhead()
 	f.table.Prefetch(f.hashes)
 	rest := f.data
 	for i, hash := range f.hashes {

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"holdout/internal/store/keyspace"
+	"holdout/internal/store/pages"
 )
 
 const (
@@ -50,6 +51,7 @@ func (p *page) takesUnasked(k kind, size int) bool {
 func (t *Table) Reserve(load int64) {
 	loadOfCell := float64(load) / float64(len(t.pageOf))
 	for cell := uint32(0); int(cell) < len(t.pageOf); {
+		t.populateAhead()
 		p := t.open(t.pageOf[cell].Load())
 		p.mu.Lock()
 		if cell < p.endCell {
@@ -59,6 +61,16 @@ func (t *Table) Reserve(load int64) {
 			cell = p.endCell
 		}
 		p.mu.Unlock()
+	}
+}
+
+// populateAhead makes the next pages resident, for a caller that holds no lock and is about to make the table grow. A split
+// would take that fault under a page's lock. A huge page can take milliseconds, and the applier soon needs every lock of a small table.
+func (t *Table) populateAhead() {
+	const step = 2 << 20 / pageBytes
+	inUse, done := t.inUse.Load(), t.populated.Load()
+	if until := min((inUse+step/2)/step*step+step, uint32(len(t.pages))); inUse >= step/2 && done < until && t.populated.CompareAndSwap(done, until) {
+		pages.Populate(t.memory[int(max(done, inUse))*pageBytes : int(until)*pageBytes])
 	}
 }
 

@@ -27,12 +27,13 @@ import (
 // The hashes are divided into as many cells as there is memory for pages. The first page begins with all the cells,
 // and a page that fills up gives half of its cells to a new one. So only the front of the memory is ever resident.
 type Table struct {
-	secret keyhash.Secret
-	memory []byte
-	pageOf []atomic.Uint32 // by cell; an entry changes under the lock of the page that it names
-	pages  []page
-	inUse  atomic.Uint32 // how many pages
-	filled [cluster.Partitions]atomic.Bool
+	secret    keyhash.Secret
+	memory    []byte
+	pageOf    []atomic.Uint32 // by cell; an entry changes under the lock of the page that it names
+	pages     []page
+	inUse     atomic.Uint32 // how many pages
+	populated atomic.Uint32 // see populateAhead
+	filled    [cluster.Partitions]atomic.Bool
 }
 
 // New makes a table that will never take more than maxBytes.
