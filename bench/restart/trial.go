@@ -83,18 +83,18 @@ func (t *trial) start(ctx context.Context) (storeapi.Status, error) {
 }
 
 // awaitWorstMoment returns just before a flush ends, when a crash leaves the most to replay.
-// If the flush comes first, it tries again with that shorter cycle.
+// If the flush comes first, it tries again a little earlier.
 func (t *trial) awaitWorstMoment(ctx context.Context) (storeapi.Status, error) {
 	const margin = 0.97
 	last, err := t.store.await(ctx, func(storeapi.Status) bool { return true })
 	for flushedAt := time.Duration(0); err == nil; flushedAt = t.now() {
 		flushed, killAt := last.Flushed, flushedAt+time.Duration(margin*float64(t.cycle))
-		armed := flushedAt > 0 && t.cycle > 0 && killAt >= t.calm
+		armed := flushedAt > 0 && t.cycle > time.Second && killAt >= t.calm
 		last, err = t.store.await(ctx, func(now storeapi.Status) bool { return now.Flushed != flushed || armed && t.now() >= killAt })
 		if last.Flushed == flushed {
 			break
 		} else if flushedAt > 0 {
-			t.cycle = t.now() - flushedAt
+			t.cycle = max(t.now()-flushedAt, t.cycle*9/10)
 		}
 	}
 	return last, err
