@@ -514,3 +514,21 @@ func TestOpenHoldsLeaveRoomForAccounts(t *testing.T) {
 		t.Errorf("%d accounts find no room", count)
 	}
 }
+
+func TestAHintThatIsOutOfDateFindsNoOtherKey(t *testing.T) {
+	tb := table{slots: memory{bytes: make([]byte, 8*leastWidth)}, width: leastWidth, capacity: 8}
+	removed, moved := fingerprint{hash: 1}, fingerprint{hash: 1, check: 1}
+	for _, f := range []fingerprint{removed, moved} {
+		i, _ := tb.find(f)
+		tb.set(i, f, []byte{1})
+	}
+	tb.remove(0) // the other key moves back, and leaves its fingerprint in a free slot
+	for hint := noHint; hint <= tb.capacity; hint++ {
+		if i, found := tb.findAt(hint, moved); i != 0 || !found {
+			t.Errorf("with the hint %d, the key that has moved is found at %d: %v", hint, i, found)
+		}
+		if _, found := tb.findAt(hint, removed); found {
+			t.Errorf("with the hint %d, the key that was removed is found", hint)
+		}
+	}
+}
