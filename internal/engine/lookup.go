@@ -26,9 +26,8 @@ func (m *machine) lookup(id []byte) Reply {
 	} else if p = newFieldList(lookupPairs); l != nil && l.replyIsBrief {
 		l.lookedUp = p
 	}
-	m.listPairs(&p, id, &d)
-	if d.CountsPaid {
-		p.number("refundable", new(m.bookOf(id, &d)).refundable())
+	if book := m.listPairs(&p, id, &d); d.CountsPaid {
+		p.number("refundable", book.refundable())
 	}
 	return Map(p.pairs...)
 }
@@ -44,7 +43,8 @@ func (m *machine) complete(id []byte, d *schema.Decision) {
 }
 
 // listPairs lists all that LOOKUP gives of a complete record, except what is refundable. For an open hold it reads no other record.
-func (m *machine) listPairs(p *fieldList, id []byte, d *schema.Decision) {
+// It gives the book of a hold that CountsPaid.
+func (m *machine) listPairs(p *fieldList, id []byte, d *schema.Decision) (book holdBook) {
 	if d.State == schema.StateHeld && m.keepsLedger() {
 		d.UpgradeHold()
 	}
@@ -77,11 +77,13 @@ func (m *machine) listPairs(p *fieldList, id []byte, d *schema.Decision) {
 		p.number("captured", d.Taken())
 	}
 	if d.CountsPaid {
-		p.number("paid", new(m.bookOf(id, d)).paid())
+		book = m.bookOf(id, d)
+		p.number("paid", book.paid())
 	}
 	if len(d.Ref) > 0 {
 		p.bytes("ref", d.Ref)
 	}
+	return book
 }
 
 func (m *machine) listDetails(p *fieldList, id []byte, d *schema.Decision) {

@@ -91,7 +91,15 @@ func (t *Table) Follow(cmds []Command) {
 
 func (t *Table) follow(c *Command, p *preparedCommand) {
 	p.followed = t.canFollow(p)
-	t.listNeeded(c, p)
+	code := c.Code()
+	if code != command.OpCapture && code != command.OpRelease && code != command.OpLookup {
+		t.listNeeded(c, p)
+		return
+	}
+	id := t.needed[p.firstKey] // these name nothing else, so it need not be looked for again
+	p.firstKey, t.needed = uint32(len(t.needed)), append(t.needed, id)
+	reach.Follow(code, c.ValueLimit(), t.wanted.Keys[id], t.values[id], func(named []byte) { t.needed = append(t.needed, t.Want(named)) })
+	p.endKey = uint32(len(t.needed))
 }
 
 // canFollow reports whether the table has each record by which a command may need further keys.
@@ -193,15 +201,10 @@ func (x *Executor) prefetchTable(t *Table) {
 	t.isPrefetched = true
 	holds, limits := t.plans.Lists()
 	sum := touch(t.batch) + touch(t.commands) + touch(t.plans.Steps) + touch(holds) + touch(limits) + touch(t.links) + touch(t.writtenHashes) + touch(t.written) + touch(t.unplanned)
-	x.Overlay().Prefetch(t.links)
+	x.Overlay().Prefetch(&t.hints)
 	if t.commands == nil {
 		return
 	}
-	var links [256]overlay.Link
-	for i := range min(len(t.writtenHashes), len(links)) {
-		links[i] = t.writtenHashes[i].Link
-	}
-	x.Overlay().Prefetch(links[:min(len(t.writtenHashes), len(links))])
 	for _, index := range t.unplanned {
 		body := t.batch[index].Body
 		sum += body[0] + body[len(body)/2] + body[len(body)-1]

@@ -34,7 +34,8 @@ type Table struct {
 	directory *overlay.Directory // unless it is nil, each key has a link from it
 	lease     overlay.Lease
 	links     []overlay.Link // those in hashes, in a quarter of the cache lines
-	heldLinks int            // see Executor.Show
+	hints     overlay.Hints
+	heldLinks int // see Executor.Show
 
 	isPrefetched bool // see prefetchTable
 }
@@ -152,9 +153,9 @@ func (t *Table) KeyedHash(number uint32, secret keyhash.Secret) uint64 {
 
 // Link finds the keys of a prepared table in the directory of an executor's overlay, which would otherwise do that itself. It may run on any goroutine.
 func (t *Table) Link(d *overlay.Directory) {
-	t.directory, t.lease = d, d.Lease()
-	d.LinkAll(t.hashes, t.lease)
-	d.LinkAll(t.writtenHashes, t.lease)
+	t.directory, t.lease, t.hints = d, d.Lease(), overlay.Hints{}
+	d.LinkAll(t.hashes, t.lease, &t.hints)
+	d.LinkAll(t.writtenHashes, t.lease, &t.hints)
 	t.links = make([]overlay.Link, len(t.hashes), cap(t.hashes))
 	for number := range t.hashes {
 		t.links[number] = t.hashes[number].Link

@@ -81,20 +81,21 @@ func (s *shard) slotOf(key Key) *slot {
 }
 
 // link is for a shard that is locked.
-func (d *Directory) link(key Key, lease Lease) Link {
+func (d *Directory) link(key Key, lease Lease) (_ Link, isNew bool) {
 	s := &d.shards[shardOf(key)]
 	if len(s.free) == 0 {
 		s.collect(Lease(d.expired.Load()))
 	}
 	at := s.slotOf(key)
 	number := uint32(*at & entryMask)
-	if e := &s.entries[number]; number != 0 {
+	if isNew = number == 0; !isNew {
+		e := &s.entries[number]
 		e.lease = max(e.lease, lease)
 	} else {
 		number, s.free = s.free[len(s.free)-1], s.free[:len(s.free)-1]
 		s.entries[number], *at = entry{key.Keyed, lease, key.Hash}, markOf(key)|slot(number)
 	}
-	return Link(shardOf(key)<<entryBits | number)
+	return Link(shardOf(key)<<entryBits | number), isNew
 }
 
 // collect frees the entries whose leases have expired. They are given out again in turn, as by the hand of a clock. Most that
@@ -168,13 +169,20 @@ func (d *Directory) Link(key *Key, lease Lease) {
 	if key.Link == 0 {
 		s := &d.shards[shardOf(*key)]
 		s.Lock()
-		key.Link = d.link(*key, lease)
+		key.Link, _ = d.link(*key, lease)
 		s.Unlock()
 	}
 }
 
-// LinkAll gives keys their links, in the place of any that they have.
-func (d *Directory) LinkAll(keys []Key, lease Lease) {
+// Hints tells Overlay.Prefetch where the executor would wait for memory. Nothing else depends on them.
+type Hints struct {
+	known []Link // of the keys that had links already, and so may have versions
+	fresh []Link // one of the others for each cache line of heads
+}
+
+// LinkAll gives keys their links, in the place of any that they have. It adds to the hints.
+func (d *Directory) LinkAll(keys []Key, lease Lease, hints *Hints) {
+	hints.known, hints.fresh = slices.Grow(hints.known, len(keys)/3), slices.Grow(hints.fresh, len(keys)/4)
 	const atOnce = 2048 // which bounds how long a lock is held
 	for some := range slices.Chunk(keys, atOnce) {
 		var ends [shards]uint16
@@ -194,13 +202,13 @@ func (d *Directory) LinkAll(keys []Key, lease Lease) {
 		}
 		for i := range uint32(shards) {
 			if n := (i + some[0].Hash) % shards; starts[n] < ends[n] { // goroutines that began at one shard would queue behind each other
-				d.linkInShard(&d.shards[n], some, byShard[starts[n]:ends[n]], lease)
+				d.linkInShard(&d.shards[n], some, byShard[starts[n]:ends[n]], lease, hints)
 			}
 		}
 	}
 }
 
-func (d *Directory) linkInShard(s *shard, keys []Key, places []uint16, lease Lease) {
+func (d *Directory) linkInShard(s *shard, keys []Key, places []uint16, lease Lease, hints *Hints) {
 	s.Lock()
 	defer s.Unlock()
 	if mask := uint32(len(s.slots) - 1); len(s.slots) > 0 {
@@ -224,8 +232,15 @@ func (d *Directory) linkInShard(s *shard, keys []Key, places []uint16, lease Lea
 		}
 		runtime.KeepAlive(sum)
 	}
+	const headsPerLine = 8
+	var lastFresh Link
 	for _, i := range places {
-		keys[i].Link = d.link(keys[i], lease)
+		link, isNew := d.link(keys[i], lease)
+		if keys[i].Link = link; !isNew {
+			hints.known = append(hints.known, link)
+		} else if link/headsPerLine != lastFresh/headsPerLine {
+			hints.fresh, lastFresh = append(hints.fresh, link), link
+		}
 	}
 }
 
@@ -314,36 +329,47 @@ func (o *Overlay) head(link Link) *Position {
 	return &(*heads)[number]
 }
 
-// Prefetch makes reading the latest versions of some links several times as fast. It loads their positions, then the versions, and then
-// any records of those. Within each step the loads do not depend on each other, so the processor waits for many at a time.
-func (o *Overlay) Prefetch(links []Link) {
-	const atOnce = 512
-	for some := range slices.Chunk(links, atOnce) {
-		var positions [atOnce]Position
-		for i, link := range some {
+// Prefetch makes using some links several times as fast. It loads their heads, and then any versions that those lead to.
+// Within each step the loads do not depend on each other, and the loops are short, so the processor waits for many at a time.
+func (o *Overlay) Prefetch(h *Hints) {
+	var sum Position
+	for _, links := range [...][]Link{h.known, h.fresh} {
+		for _, link := range links {
 			if heads, number := o.heads[link>>entryBits], int(link&entryMask); number < len(heads) {
-				positions[i] = heads[number]
+				sum += heads[number]
 			}
 		}
-		found := 0
-		for _, at := range positions[:len(some)] {
-			if positions[found] = at; at > o.dropped {
-				found++
+	}
+	runtime.KeepAlive(sum)
+	const atOnce = 256
+	for some := range slices.Chunk(h.known, atOnce) {
+		positions := make([]Position, 0, atOnce)
+		for _, link := range some {
+			if at := o.Latest(link); at != 0 {
+				positions = append(positions, at)
 			}
 		}
-		o.prefetchVersions(positions[:found])
+		o.PrefetchVersions(positions)
 	}
 }
 
-func (o *Overlay) prefetchVersions(positions []Position) {
+// PrefetchVersions is the last step of that, and also loads any records of the versions.
+func (o *Overlay) PrefetchVersions(positions []Position) {
+	const atOnce = 256
 	var sum uint64
-	for _, at := range positions {
-		v := o.At(at)
-		sum += uint64(v.link) + v.body[len(v.body)-1]
-	}
-	for _, at := range positions {
-		if o.At(at).Kind == KindRecord {
-			sum += uint64(len(o.RecordAt(at).Value))
+	for some := range slices.Chunk(positions, atOnce) {
+		var versions [atOnce]*Version
+		for i, at := range some {
+			versions[i] = &o.segmentOf(at).versions[at%segmentVersions]
+		}
+		for _, v := range versions[:len(some)] {
+			sum += uint64(v.link) + v.body[len(v.body)-1]
+		}
+		for i, at := range some {
+			if versions[i].Kind == KindRecord {
+				r := o.RecordAt(at)
+				sum += uint64(len(r.Key)) + uint64(r.Free)
+			}
 		}
 	}
 	runtime.KeepAlive(sum)

@@ -47,7 +47,7 @@ func (w *twin) check(key Key) {
 	if n := len(versions); n > 0 && versions[n-1] > o.dropped {
 		want = versions[n-1]
 	}
-	o.Prefetch([]Link{0, o.Directory().find(key)})
+	o.Prefetch(&Hints{known: []Link{0, o.Directory().find(key)}})
 	if at := o.Find(key); at != 0 {
 		switch v := o.At(at); v.Kind {
 		case KindAccount:
@@ -124,7 +124,7 @@ func TestALinkLeadsToItsOwnKeyForAsLongAsItsLeaseIsValid(t *testing.T) {
 			n := random.Uint64N(1 << random.IntN(20))
 			batch.keys[i] = Key{Keyed: n * 0xff51afd7ed558ccd, Hash: uint32(n * 0x9e3779b97f4a7c15 >> 32)}
 		}
-		go func() { directory.LinkAll(batch.keys, batch.lease); done <- batch }()
+		go func() { directory.LinkAll(batch.keys, batch.lease, new(Hints)); done <- batch }()
 		if waiting = append(waiting, done); len(waiting) < 8 {
 			continue
 		}

@@ -216,6 +216,7 @@ func (c *Set) Logged() []Ordered { return c.list(c.records, nil) }
 
 func (c *Set) list(records []overlay.Position, more []Ordered) []Ordered {
 	more = slices.Grow(more, len(records))
+	c.Overlay.PrefetchVersions(records)
 	for _, at := range records {
 		if r := c.Overlay.RecordAt(at); !c.Overlay.At(at).Replaced {
 			more = append(more, c.EffectAt(at, r.Key, logclock.Time(r.Due), r.Implied))
