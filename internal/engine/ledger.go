@@ -104,7 +104,7 @@ func (m *machine) post(kind posting.Kind, amount int64) bool {
 		to = m.putAccount(&l.to, &p.To, p.Cursor.Number)
 	}
 	if l.step != 0 {
-		l.scribe.AddDraft(p, m.lastPosting.Time, m.table.plans, l.step-1, from, to)
+		l.scribe.AddDraft(p, m.lastPosting.Time, m.table.plans, l.step-1, &m.changes.Overlay, from, to)
 	} else {
 		l.scribe.Add(p, m.lastPosting.Time)
 	}

@@ -192,13 +192,15 @@ func (m *machine) usePreparation(c *Command) {
 	}
 }
 
-// prefetchTable loads what the commands of a table will read, which other cores wrote some time ago, the first time that the table is shown.
+// prefetchTable loads what the commands of a table will read, which other cores wrote some time ago.
 // It changes nothing. The loads of each loop do not depend on each other, so the processor waits for many at a time.
 func (x *Executor) prefetchTable(t *Table) {
-	if t.isPrefetched {
+	const versionsInCache = 2000
+	now := x.Overlay().Last() + 1
+	if t.prefetchedAt != 0 && now-t.prefetchedAt < versionsInCache {
 		return
 	}
-	t.isPrefetched = true
+	t.prefetchedAt = now
 	holds, limits := t.plans.Lists()
 	sum := touch(t.batch) + touch(t.commands) + touch(t.plans.Steps) + touch(holds) + touch(limits) + touch(t.links) + touch(t.writtenHashes) + touch(t.written) + touch(t.unplanned)
 	x.Overlay().Prefetch(&t.hints)

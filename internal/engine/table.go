@@ -37,7 +37,7 @@ type Table struct {
 	hints     overlay.Hints
 	heldLinks int // see Executor.Show
 
-	isPrefetched bool // see prefetchTable
+	prefetchedAt overlay.Position // see prefetchTable
 }
 
 // tableFor is empty, and has room for the keys of some commands and of their stream.

@@ -353,7 +353,7 @@ func (o *Overlay) Prefetch(h *Hints) {
 	}
 }
 
-// PrefetchVersions is the last step of that, and also loads any records of the versions.
+// PrefetchVersions is the last step of that, and also loads any records or limits of the versions.
 func (o *Overlay) PrefetchVersions(positions []Position) {
 	const atOnce = 256
 	var sum uint64
@@ -366,9 +366,12 @@ func (o *Overlay) PrefetchVersions(positions []Position) {
 			sum += uint64(v.link) + v.body[len(v.body)-1]
 		}
 		for i, at := range some {
-			if versions[i].Kind == KindRecord {
+			if v := versions[i]; v.Kind == KindRecord {
 				r := o.RecordAt(at)
 				sum += uint64(len(r.Key)) + uint64(r.Free)
+			} else if v.Kind == KindAccount && v.Account().HasLimits {
+				l := o.LimitsAt(at)
+				sum += uint64(l.Daily) + uint64(l.Day)
 			}
 		}
 	}

@@ -169,7 +169,8 @@ func (o *Overlay) SetLimits(l *posting.Limits) {
 	if s.limits == nil {
 		s.limits = new([segmentVersions]posting.Limits)
 	}
-	s.limits[o.last%segmentVersions], o.written = *l, o.written+int(unsafe.Sizeof(*l))
+	s.limits[o.last%segmentVersions] = *l
+	o.written += int(unsafe.Sizeof(*l))
 }
 
 // Before gives the version that another has replaced, or zero if the overlay has none.
@@ -217,6 +218,9 @@ func (o *Overlay) enterSegment() {
 func (o *Overlay) addSegment() {
 	if n := len(o.spare) - 1; n >= 0 {
 		clear(o.spare[n].versions[:]) // this brings them into the cache without reading them, where the writes would miss one by one
+		if limits := o.spare[n].limits; limits != nil {
+			clear(limits[:])
+		}
 		o.segments, o.spare[n], o.spare = append(o.segments, o.spare[n]), segment{}, o.spare[:n]
 	} else {
 		o.segments = append(o.segments, segment{versions: new([segmentVersions]Version)})

@@ -37,7 +37,7 @@ type Block struct {
 	encoder      *posting.Encoder // nil until it is needed
 	items        []byte
 	drafts       []Draft
-	limits       []posting.Limits // of the accounts in the drafts that have any, in their order
+	limits       []*posting.Limits // of the accounts in the drafts that have any, in their order
 
 	task // begins when the block has ended
 	data []byte
@@ -53,8 +53,11 @@ func (b *Block) encodeDrafts() {
 	var p posting.Posting
 	limits := b.limits
 	side := func(s *posting.Side, a *overlay.Account) {
-		if s.Balances, s.Terms, s.Limits = a.Balances, a.Terms, (posting.Limits{}); a.HasLimits {
-			s.Limits, limits = limits[0], limits[1:]
+		s.Balances = a.Balances
+		s.Terms = a.Terms
+		if s.Limits = (posting.Limits{}); a.HasLimits {
+			s.Limits = *limits[0]
+			limits = limits[1:]
 		}
 	}
 	for i := range b.drafts {
@@ -155,6 +158,7 @@ func (s *Scribe) admit(p *posting.Posting, weight int, previousTime uint64) *Blo
 		if n := len(s.spare) - 1; s.open == nil && n >= 0 {
 			s.open, s.spare = s.spare[n], s.spare[:n]
 			clear(s.open.drafts[:cap(s.open.drafts)]) // another core has these lines, and this takes them without reading them
+			clear(s.open.limits[:cap(s.open.limits)])
 		} else if s.open == nil {
 			s.open = new(Block)
 		}
@@ -183,8 +187,8 @@ func (s *Scribe) Add(p *posting.Posting, previousTime uint64) {
 func (s *Scribe) Items() *[]byte { return &s.open.items }
 
 // AddDraft is Add for a posting of a step, of which it reads no text. No savepoint may be in use.
-// The accounts are the versions that the posting has written.
-func (s *Scribe) AddDraft(p *posting.Posting, previousTime uint64, plans *plan.Set, step uint16, from, to *overlay.Account) {
+// It comes right after the posting has written its accounts to an overlay.
+func (s *Scribe) AddDraft(p *posting.Posting, previousTime uint64, plans *plan.Set, step uint16, o *overlay.Overlay, from, to *overlay.Account) {
 	weight := p.Weight()
 	if p.StartsCommand {
 		weight += int(plans.Steps[step].Weight)
@@ -194,11 +198,13 @@ func (s *Scribe) AddDraft(p *posting.Posting, previousTime uint64, plans *plan.S
 	d := &b.drafts[len(b.drafts)-1]
 	d.Plans, d.Step, d.From, d.To, d.Amount, d.Time, d.Origin = plans, step, from, to, p.Amount, p.Cursor.Time, p.Origin
 	d.Parts, d.Kind, d.StartsCommand = uint8(p.Parts), p.Kind, p.StartsCommand
-	if from.HasLimits {
-		b.limits = append(b.limits, p.From.Limits)
+	if from.HasLimits && to != nil {
+		b.limits = append(b.limits, o.LimitsAt(o.Last()-1))
+	} else if from.HasLimits {
+		b.limits = append(b.limits, o.LimitsAt(o.Last()))
 	}
 	if to != nil && to.HasLimits {
-		b.limits = append(b.limits, p.To.Limits)
+		b.limits = append(b.limits, o.LimitsAt(o.Last()))
 	}
 }
 
