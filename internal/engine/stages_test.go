@@ -97,6 +97,9 @@ type stagedRun struct {
 	applied int                // by the store
 	floor   int                // so many have left the overlay
 
+	holds []string // the ids of those that usualLine has made
+	ended int      // how often it has tried to end one of the older ones
+
 	propose func() // unless it is nil, an entry is being sealed
 
 	typedHolds, relinked int
@@ -139,9 +142,13 @@ func (r *stagedRun) usualLine() string {
 	options := []string{"", " MEMO m", " REF r"}[r.dice.IntN(2+int(min(r.active-format.Oldest, 1)))]
 	switch r.dice.IntN(12) {
 	case 0, 1, 2, 3:
-		return "HOLD " + r.id() + " " + leg() + []string{"", " EX 1", " EX 600"}[r.dice.IntN(3)] + options
+		r.holds = append(r.holds, r.id())
+		return "HOLD " + r.holds[len(r.holds)-1] + " " + leg() + []string{"", " EX 1", " EX 600"}[r.dice.IntN(3)] + options
 	case 4, 5, 6, 7:
 		old := fmt.Sprintf("%032x", r.ids-r.dice.IntN(1<<r.dice.IntN(12)))
+		if next := r.ended/2 + r.dice.IntN(4); next < len(r.holds)/2 && r.dice.IntN(4) > 0 { // the store has it, and it is often ended twice
+			old, r.ended = r.holds[next], r.ended+1
+		}
 		return []string{"CAPTURE " + old, "CAPTURE " + old, "CAPTURE " + old + " 30", "RELEASE " + old, "LOOKUP " + old, "ADJUST " + r.id() + " " + old + " 40"}[r.dice.IntN(5+r.dice.IntN(9)/8)]
 	case 8:
 		return "POST " + r.id() + options + " LEGS " + leg()
