@@ -31,9 +31,9 @@ type Table struct {
 	writtenHashes []overlay.Key
 	plans         *plan.Set // apart from the table, since drafts keep it
 
-	directory *overlay.Directory // unless it is nil, each key has a link from it
+	directory *overlay.Directory // from which the links are, or nil
 	lease     overlay.Lease
-	links     []overlay.Link // those in hashes, in a quarter of the cache lines
+	links     []overlay.Link // those in hashes so far, in a quarter of the cache lines
 	hints     overlay.Hints
 	heldLinks int // see Executor.Show
 
@@ -59,12 +59,7 @@ func (t *Table) Want(key []byte) uint32 {
 	if int(number) == len(t.values) {
 		t.values, t.fetched = append(t.values, nil), append(t.fetched, false)
 		if t.lacking++; t.prepared {
-			hashes := overlay.KeyOf(t.secret.Hash(key), t.wanted.Hashes[number], isPrivate(key))
-			if t.directory != nil {
-				t.directory.Link(&hashes, t.lease)
-				t.links = append(t.links, hashes.Link)
-			}
-			t.hashes = append(t.hashes, hashes)
+			t.hashes = append(t.hashes, overlay.KeyOf(t.secret.Hash(key), t.wanted.Hashes[number], isPrivate(key)))
 		}
 	}
 	return number
@@ -153,11 +148,16 @@ func (t *Table) KeyedHash(number uint32, secret keyhash.Secret) uint64 {
 
 // Link finds the keys of a prepared table in the directory of an executor's overlay, which would otherwise do that itself. It may run on any goroutine.
 func (t *Table) Link(d *overlay.Directory) {
-	t.directory, t.lease, t.hints = d, d.Lease(), overlay.Hints{}
-	d.LinkAll(t.hashes, t.lease, &t.hints)
+	t.directory, t.lease, t.links, t.hints = d, d.Lease(), make([]overlay.Link, 0, cap(t.hashes)), overlay.Hints{}
+	t.linkRest()
 	d.LinkAll(t.writtenHashes, t.lease, &t.hints)
-	t.links = make([]overlay.Link, len(t.hashes), cap(t.hashes))
-	for number := range t.hashes {
-		t.links[number] = t.hashes[number].Link
+}
+
+// linkRest is for the keys that have been wanted since Link.
+func (t *Table) linkRest() {
+	rest := t.hashes[len(t.links):]
+	t.directory.LinkAll(rest, t.lease, &t.hints)
+	for i := range rest {
+		t.links = append(t.links, rest[i].Link)
 	}
 }

@@ -183,6 +183,12 @@ type Hints struct {
 // LinkAll gives keys their links, in the place of any that they have. It adds to the hints.
 func (d *Directory) LinkAll(keys []Key, lease Lease, hints *Hints) {
 	hints.known, hints.fresh = slices.Grow(hints.known, len(keys)/3), slices.Grow(hints.fresh, len(keys)/4)
+	if len(keys) < shards { // too few to be worth sorting
+		for i := range keys {
+			d.linkInShard(&d.shards[shardOf(keys[i])], keys, []uint16{uint16(i)}, lease, hints)
+		}
+		return
+	}
 	const atOnce = 2048 // which bounds how long a lock is held
 	for some := range slices.Chunk(keys, atOnce) {
 		var ends [shards]uint16
