@@ -115,6 +115,7 @@ func runPayments(b *testing.B, pattern, resident string, limits ...string) {
 			if resident != "" {
 				listed.LookUp(w, r.seq.term, cluster.PartitionSet{})
 			}
+			listed.Link(r.seq.Directory())
 			batches = append(batches, listed)
 		}
 		listing += time.Since(began)
