@@ -175,6 +175,7 @@ func (buf *Buffer) isReplaying() bool { return buf.applied.Index < buf.runs.last
 //
 // A segment is also due once the log has gone on by trail since its first entry. So the redo log follows closely while entries
 // come, and when they stop, the last ones wait for their whole age, in case KeepAt is called.
+// The open segment need not wait for its share if its entries have come as late as that, since writes may be waiting for them.
 func (buf *Buffer) Seal(now, trail time.Duration, everything bool) *Segment {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
@@ -183,7 +184,8 @@ func (buf *Buffer) Seal(now, trail time.Duration, everything bool) *Segment {
 		return nil
 	}
 	seg := rest[0]
-	passed := (seg != buf.open || buf.hasHadItsShare(now, seg)) && time.Duration(buf.applied.Time-seg.states[0].Time) >= trail
+	goneOn := time.Duration(buf.applied.Time - seg.states[0].Time)
+	passed := (seg != buf.open || buf.hasHadItsShare(now, seg) || goneOn >= buf.Keep) && goneOn >= trail
 	if !everything && (!passed && now-seg.born < buf.Keep || buf.agingPaused.Load()) && bytesOf(rest) < buf.usualBytes() {
 		return nil
 	}

@@ -50,6 +50,21 @@ func TestTheSegmentsOfAReplayEndWithItsRunsAndSeldomGrow(t *testing.T) {
 	}
 }
 
+func TestEntriesThatComeLateAreSealedAtOnce(t *testing.T) {
+	const keep, trail = 2 * time.Second, time.Second
+	for outage, sealed := range map[time.Duration]bool{trail: false, keep: true} {
+		buf := New(Options{Secret: cluster.KnownSecret, MaxBytes: 1 << 30, Keep: keep})
+		var records expanded.Records
+		for _, at := range []time.Duration{time.Hour, time.Hour + outage} {
+			records.Position.Index, records.Time = records.Position.Index+1, engine.Time(at)
+			buf.Add(0, &records, cluster.AllPartitions())
+		}
+		if got := buf.Seal(0, trail, false) != nil; got != sealed {
+			t.Errorf("two entries %v apart have just come, and sealed is %v", outage, got)
+		}
+	}
+}
+
 // BenchmarkReplay adds about as much as a million payments bring one of two stores.
 func BenchmarkReplay(b *testing.B) {
 	for b.Loop() {
