@@ -49,7 +49,7 @@ Copying on another goroutine would end that, and needs a log of the slots that c
 | Entries of 32 KiB and more are expanded or unfolded two ahead, by `sched.Ahead` | c5081ee0 | the memory's goroutine with one store: 4.6 to 5.2 s in 6 s before, and 2.3 to 2.8 now |
 | A store fills its archives beside its lists, writes its files beside its batch, and sorts ahead | the same | its writer: 4.6 to 5.2 s in 6 s before, and 1.8 to 2.2 now |
 | A key is searched once, and the slot is passed on as a hint. Counters that change have cache lines of their own | 2b781ce5 | about 4% of listing, and nothing for applying, which is within the noise |
-| TLS records go to the kernel 240 KiB at a time. Each of 16 KiB had been a system call, and a packet of its own | 86f178f0 | not measured alone; those calls had 5% of the leader |
+| TLS records go to the kernel 240 KiB at a time. Each of 16 KiB had been a system call, and a packet of its own | 86f178f0 | `BenchmarkLargeWrites`: 236, 259 and 252 µs for 240 KiB, against 324, 325 and 298. What the tunnels save was not measured |
 | An entry is expanded in reused memory, and then copied. With REFs, the guess of its size had been too small | 22b656d5 | growing and clearing had been a quarter of expanding with REFs; not measured alone |
 
 The first two were measured with one site and **one** store, which so has the work of twice the rate. 41dcebf0 and 0676317e ran alternately on a quiet 32-core Zen 3 machine, with 4 million accounts and 750,000 writes offered.
@@ -88,7 +88,8 @@ None was changed. The log takes about 90 bytes for a write, so 1.2 million a sec
 | the load generator's commands in flight, on each of six machines | 65,536 | 34,000 |
 
 The gateways' budgets of bytes a second no longer exist for ordinary writes. Their windows follow the latency, and keep 100 ms of work queued at the leader.
-`holdout-lab trial record` took 0.43 cores and 270 MB when it was asked for 250,000 writes a second with REFs and limits. In the trial a gateway's machine was over half idle.
+`holdout-lab trial record` took 0.44 cores and 260 MB for about 170,000 writes a second with REFs and limits, which was all that a cluster on the same four cores carried.
+That is a sixth of a million. In the trial a gateway's machine was over half idle.
 
 ## What stands in the way
 

@@ -12,6 +12,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // cutShort passes on only half of each write, once it is told to.
@@ -28,7 +29,7 @@ func (c *cutShort) Write(b []byte) (int, error) {
 	return len(b), err
 }
 
-func selfSigned(t *testing.T) *tls.Config {
+func selfSigned(t testing.TB) *tls.Config {
 	public, private, _ := ed25519.GenerateKey(rand.Reader)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
@@ -74,6 +75,35 @@ func TestManyRecordsShareASystemCall(t *testing.T) {
 	}
 	if got := <-received; !bytes.Equal(got, sent) {
 		t.Errorf("%d bytes were written, and %d were read or they differ", len(sent), len(got))
+	}
+}
+
+// BenchmarkLargeWrites times the sender, whose system calls on a loopback also do the receiving kernel's work.
+func BenchmarkLargeWrites(b *testing.B) {
+	for _, way := range []string{"gathered", "by record"} {
+		b.Run(way, func(b *testing.B) {
+			near, far := connect(b)
+			go io.Copy(io.Discard, Server(far, selfSigned(b)))
+			client := Client(near, &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
+			if err := client.Handshake(); err != nil {
+				b.Fatal(err)
+			}
+			outlet, out := client.WriteThroughOutlet()
+			if way == "by record" {
+				out = client
+			}
+			piece, writing := make([]byte, GatheredBytes), time.Duration(0)
+			for b.Loop() {
+				began := time.Now()
+				_, err := out.Write(piece)
+				writing += time.Since(began)
+				if err = errors.Join(err, outlet.Drain()); err != nil {
+					b.Fatal(err)
+				}
+				time.Sleep(time.Millisecond) // a link that keeps up has no queue, in which the kernel would join the records
+			}
+			b.ReportMetric(float64(writing.Microseconds())/float64(b.N), "µs/write")
+		})
 	}
 }
 
