@@ -106,6 +106,7 @@ func (c *Cache) write(key []byte, f fingerprint, hint int, record []byte) {
 		return
 	}
 	if key[0] == engine.NamespaceID {
+		c.expired.note(f, record, !c.excluded.Has(cluster.PartitionOfHash(f.hash)))
 		if forgetAt := schema.ForgetAt(record); forgetAt != 0 {
 			c.addID(f.hash, forgetAt)
 			c.filter.newest().ceiling.Raise(key)

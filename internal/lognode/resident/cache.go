@@ -15,6 +15,7 @@
 //	apply.go    following the log
 //	supply.go   answering the leader, and sampling those answers for a check
 //	ended.go    proving that a hold has had no late payment or refund
+//	expired.go  keeping the holds that have just expired
 //	scan.go     loading from a store; a later scan compares instead
 //	loadids.go  making a filter of a store's ids, outside the locks
 //	room.go     dividing the memory, and evicting
@@ -67,6 +68,7 @@ type Cache struct {
 	allocator  allocator
 	filter     filter
 	ended      endedHolds
+	expired    expiredHolds
 	applied    atomic.Uint64 // at.Index, without a lock
 
 	fillingBytes int64 // of the generations that scans are filling, which only they can free
@@ -174,7 +176,7 @@ func (c *Cache) Exclude(partitions cluster.PartitionSet) {
 
 func (c *Cache) forget(partitions cluster.PartitionSet) {
 	if partitions.Len() > 0 {
-		c.ended = endedHolds{}
+		c.ended, c.expired = endedHolds{}, expiredHolds{}
 	}
 	for p := range partitions.All() {
 		old := c.partitions[p]

@@ -95,7 +95,10 @@ func (c *Cache) lookUp(key []byte, f fingerprint, hint int) (record []byte, know
 		return record, record != nil
 	}
 	if key[0] == engine.NamespaceID {
-		return nil, p.knowsID(key) && c.filter.provesNew(key, f.hash, c.horizon)
+		if p.knowsID(key) && c.filter.provesNew(key, f.hash, c.horizon) {
+			return nil, true
+		}
+		return c.expired.find(f, c.horizon)
 	}
 	return nil, t.complete
 }
