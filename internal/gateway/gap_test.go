@@ -24,3 +24,17 @@ func TestOnlyABusyGatewayFarFromItsLeaderGathersForLong(t *testing.T) {
 		}
 	}
 }
+
+func TestWritesLeaveInTheMiddleOfALongGap(t *testing.T) {
+	const ms = time.Millisecond
+	busy, light := roundOutcome{commands: 300, underWay: 10}, roundOutcome{commands: 10, underWay: 20}
+	if gap, secondHalf := busy.rest(0); gap != 2*ms || secondHalf != 2*ms {
+		t.Errorf("a busy gateway rests for %v and %v", gap, secondHalf)
+	}
+	if gap, secondHalf := busy.rest(2 * ms); gap != 2*ms || secondHalf != 0 {
+		t.Errorf("after its round for writes, it rests for %v and %v", gap, secondHalf)
+	}
+	if gap, secondHalf := light.rest(0); gap != 2*ms || secondHalf != 0 {
+		t.Errorf("one with a light load rests for %v and %v", gap, secondHalf)
+	}
+}

@@ -12,6 +12,9 @@ import (
 
 // In a round, the connections that have input read it, and then all that can be sent is flushed. All shards have their
 // rounds at the same instants. Their frames then share a system call, and wake the leader and the stores once for them all.
+//
+// A busy gateway gathers reads for longer than writes, since a read costs several messages and a batch only two.
+// So it has a round for writes alone in the middle of each long gap.
 
 const (
 	// A shard whose last round had more than lightCommands, or took longer than lightRound, has its next on a
@@ -31,6 +34,7 @@ type roundOutcome struct {
 	underWay int           // messages of one kind that await their answers
 	trip     time.Duration // the shortest that the slower kind of them has taken, or zero
 	arrivals int           // new connections and handshakes that it let in
+	whole    bool          // it included reads; otherwise the rest is zero
 }
 
 // roundRunner runs the rounds of one shard, one at a time.
@@ -39,7 +43,8 @@ type roundRunner struct {
 	readerTimer *sched.Timer
 	running     bool              // in the background
 	finished    chan roundOutcome // of that round
-	last        roundOutcome
+	last        roundOutcome      // of the last round that included reads
+	readsDue    bool              // its next round includes them
 }
 
 // runRounds starts a round at every shard whenever there is work, and then rests for a gap.
@@ -52,7 +57,7 @@ func (s *shards) runRounds(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	rest := sched.NewTimer()
-	for overslept := time.Duration(0); ; {
+	for overslept, secondHalf := time.Duration(0), time.Duration(0); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -61,13 +66,16 @@ func (s *shards) runRounds(ctx context.Context) {
 		var all roundOutcome
 		s.holdFrames()
 		for _, r := range runners {
+			r.readsDue = r.readsDue || secondHalf == 0
 			r.start(&background, overslept, len(runners) == 1)
 			all.commands, all.arrivals = all.commands+r.last.commands, all.arrivals+r.last.arrivals
 			all.underWay, all.trip = max(all.underWay, r.last.underWay), max(all.trip, r.last.trip)
 		}
 		s.releaseFrames()
+		var gap time.Duration
+		gap, secondHalf = all.rest(secondHalf)
 		overslept = 0
-		if gap, began := all.gap(), time.Now(); gap > 0 {
+		if began := time.Now(); gap > 0 {
 			rest.Reset(gap)
 			<-rest.C
 			overslept = time.Since(began) - gap
@@ -75,7 +83,18 @@ func (s *shards) runRounds(ctx context.Context) {
 	}
 }
 
-// gap is how long to gather commands after a round.
+// rest is how long to wait for the next round. If that is for writes alone, secondHalf is the rest after it, and is passed to the next call.
+func (o roundOutcome) rest(due time.Duration) (gap, secondHalf time.Duration) {
+	if due > 0 {
+		return due, 0
+	}
+	if gap = o.gap(); gap > sched.LongestGap {
+		return gap / 2, gap / 2
+	}
+	return gap, 0
+}
+
+// gap is how long to gather commands after a round that included reads.
 func (o roundOutcome) gap() (gap time.Duration) {
 	// About what a command costs the gateway. So a large round is followed by a gap as long as itself, though few messages are under way.
 	const perCommand = 2 * time.Microsecond
@@ -97,35 +116,50 @@ func (o roundOutcome) gap() (gap time.Duration) {
 // start runs a round, or has it run in the background. It does nothing while the last one is still running.
 func (r *roundRunner) start(background *sync.WaitGroup, late time.Duration, alone bool) {
 	select {
-	case r.last = <-r.finished:
+	case outcome := <-r.finished:
+		r.note(outcome)
 		r.running = false
 	default:
 	}
-	switch sh := r.shard; {
-	case r.running:
-	case alone || !sh.busy.Load():
-		r.last = r.run(late)
-	default:
-		r.running = true
-		sh.holdFrames()
-		background.Go(func() {
-			outcome := r.run(late)
-			sh.releaseFrames()
-			r.finished <- outcome
-			sh.signalWork() // the signals that came meanwhile have started no round here
-		})
+	if r.running {
+		return
+	}
+	sh, withReads := r.shard, r.readsDue
+	if r.readsDue = false; alone || !sh.busy.Load() {
+		r.note(r.run(late, withReads))
+		return
+	}
+	r.running = true
+	sh.holdFrames()
+	background.Go(func() {
+		outcome := r.run(late, withReads)
+		sh.releaseFrames()
+		r.finished <- outcome
+		sh.signalWork() // the signals that came meanwhile have started no round here
+	})
+}
+
+func (r *roundRunner) note(o roundOutcome) {
+	if o.whole {
+		r.last = o
 	}
 }
 
 // run is one round, which was due so long ago.
-func (r *roundRunner) run(late time.Duration) (o roundOutcome) {
+func (r *roundRunner) run(late time.Duration, withReads bool) (o roundOutcome) {
 	sh, began := r.shard, time.Now()
 	reading := sh.poller.Poll()
 	late -= r.awaitReaders(reading)
 	sh.lock()
 	sh.woken.Store(false)
 	sh.takeIn() // what was left since the mutex was taken has woken nobody
-	o.commands = sh.flush()
+	if !withReads {
+		sh.flushWrites()
+		sh.Wake() // for the reads
+		sh.unlock()
+		return o
+	}
+	o.commands, o.whole = sh.flush(), true
 	o.underWay, o.trip = sh.router.UnderWay(), max(sh.gates.writes.window.Quickest(), sh.gates.reads.window.Quickest())
 	sh.unlock()
 	took := time.Since(began)

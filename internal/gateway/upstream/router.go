@@ -88,6 +88,7 @@ type Router struct {
 	leader            Leader
 	lastKnown         Leader
 	kept              fifo.Queue[*Original] // answers that wait for their retries
+	flushedEarly      int                   // commands: see FlushStream
 }
 
 // NewRouter returns a router that knows no site yet. It adds to the counts, and logs changes of leader to leaderLog.
@@ -120,9 +121,17 @@ func (r *Router) SetSites(sites []cluster.Site) { r.logs = r.logs.of(sites) }
 // Leader is the log that was chosen last.
 func (r *Router) Leader() Leader { return r.leader }
 
-// Flush sends what can be sent, and counts the light commands in that.
+// FlushStream sends what the light stream can.
+func (r *Router) FlushStream() {
+	before := r.Stream.commands
+	r.Stream.flush()
+	r.flushedEarly += r.Stream.commands - before
+}
+
+// Flush sends what can be sent, and counts the light commands in that, with those of FlushStream since the last call.
 func (r *Router) Flush() int {
-	before := r.Stream.commands + r.Reads.commands + r.Local.inFlight()
+	before := r.Stream.commands + r.Reads.commands + r.Local.inFlight() - r.flushedEarly
+	r.flushedEarly = 0
 	for _, path := range r.paths() {
 		path.flush()
 	}
