@@ -107,7 +107,7 @@ func (p *pipeline) whyLate(late *request) string {
 // tooLate is the refusal for a request whose time was over before it was read.
 func (sh *shard) tooLate(asked *request) []byte {
 	sh.counts.Unavailable += uint64(asked.Commands())
-	if sh.stale(asked) {
+	if asked.Pauses < sh.pauses.Check(sh.now) { // the shard may not have acted on the pause yet
 		return refusalStale
 	}
 	return resp.AppendError(nil, "UNAVAILABLE "+cmp.Or(sh.obstacle(), "the command's deadline passed while it waited behind an earlier one of its connection"))

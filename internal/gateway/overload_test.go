@@ -3,6 +3,7 @@ package gateway
 import (
 	"flag"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/fifo"
 	"holdout/internal/gateway/meter"
+	"holdout/internal/gateway/pause"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/net/transport"
@@ -55,6 +57,7 @@ func (noNetwork) Send(cluster.Process, transport.Lane, []byte) bool { return tru
 func newBareShard(t *testing.T) *shard {
 	layout, quiet := cluster.NewLive(cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, 7000)), slog.New(slog.DiscardHandler)
 	shared := &common{costly: new(meter.CostlyClients), layout: layout, clock: clock.System(), deadline: 10 * time.Second, payments: new(admission.Payments), upstream: &upstream.Shared{Network: noNetwork{}}}
+	shared.pauses = pause.New(math.MaxInt64, 0, 0)
 	sh := newShard(shared, quiet, quiet, defaultLimits)
 	t.Cleanup(sh.poller.Close)
 	return sh

@@ -359,3 +359,19 @@ func TestAGatewayIsNotWritableWhileItRefusesAfterAFreeze(t *testing.T) {
 	w.await("a writable gateway", func() bool { return w.server.Status().Writable })
 	w.connect().send("INCR n").expect("2")
 }
+
+// The shard takes in commands before its flush looks for a pause.
+func TestACommandThatIsLateOnWakingIsToldOfTheFreeze(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.connect().send("PING").expect("PONG")
+	sh := w.server.shards.all[0]
+	sh.lock()
+	defer sh.unlock()
+	asked := request{Request: session.Request{Pauses: sh.pauses.Check(sh.now)}}
+	w.clock.jump(w.retention())
+	sh.readClock()
+	if refusal := string(sh.tooLate(&asked)); refusal != string(refusalStale) {
+		t.Errorf("the refusal is %q", refusal)
+	}
+}
