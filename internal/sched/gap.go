@@ -23,7 +23,7 @@ func Gap(underWay int, forSize time.Duration) time.Duration {
 // LongestBusyGap is the most that BusyGap returns.
 const LongestBusyGap = 2 * LongestGap
 
-// BusyGap is the least gap for a gateway under heavy load. It passes Gap only if many messages are under way, as across
+// BusyGap is the least gap between the reads of a gateway under heavy load. It passes Gap only if many messages are under way, as across
 // a continent. At the peak it saves an eighth of the servers' CPU, and adds 1 to 2 ms to a wait of 40 or 50.
 // See journal/where-the-cores-go.md.
 func BusyGap(underWay int) time.Duration {
