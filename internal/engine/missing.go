@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/keyset"
 	"holdout/internal/engine/reach"
@@ -68,8 +70,13 @@ func MayRun(b Batch, view View) bool {
 // Indirect is b with only those commands that may need keys which they do not
 // name. On a view that has all the named keys, it misses the same as b.
 func (b Batch) Indirect() Batch {
-	all := b.Commands
-	b.Commands = nil
+	all, count := b.Commands, 0
+	for i := range all {
+		if all[i].MayFollow() {
+			count++
+		}
+	}
+	b.Commands = slices.Grow([]Command(nil), count)
 	for i := range all {
 		if all[i].MayFollow() {
 			b.Commands = append(b.Commands, all[i])

@@ -74,6 +74,10 @@ func (t *Table) listNeeded(c *Command, p *preparedCommand) {
 // listWritten hashes the key of a SET that needs no record, and so has no part of Table.needed.
 func (t *Table) listWritten(c *Command, p *preparedCommand) {
 	if len(t.written) < math.MaxUint16 {
+		if t.written == nil {
+			room := min(len(t.batch)/8+1, 256)
+			t.written, t.writtenHashes = make([][]byte, 0, room), make([]overlay.Key, 0, room)
+		}
 		key := new(command.ListAt(c.Body[2:])).Bytes()
 		t.written, t.writtenHashes = append(t.written, key), append(t.writtenHashes, overlayKey(t.secret, key))
 		p.written = uint16(len(t.written))

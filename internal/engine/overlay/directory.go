@@ -347,23 +347,27 @@ func (o *Overlay) Prefetch(h *Hints) {
 		}
 	}
 	runtime.KeepAlive(sum)
-	const atOnce = 256
-	for some := range slices.Chunk(h.known, atOnce) {
-		positions := make([]Position, 0, atOnce)
-		for _, link := range some {
-			if at := o.Latest(link); at != 0 {
-				positions = append(positions, at)
-			}
+	var positions [256]Position
+	found := 0
+	for _, link := range h.known {
+		if positions[found] = o.Latest(link); positions[found] != 0 {
+			found++
 		}
-		o.PrefetchVersions(positions)
+		if found == len(positions) {
+			o.PrefetchVersions(positions[:])
+			found = 0
+		}
 	}
+	o.PrefetchVersions(positions[:found])
 }
 
 // PrefetchVersions is the last step of that, and also loads any records or limits of the versions.
 func (o *Overlay) PrefetchVersions(positions []Position) {
 	const atOnce = 256
 	var sum uint64
-	for some := range slices.Chunk(positions, atOnce) {
+	for len(positions) > 0 {
+		some := positions[:min(len(positions), atOnce)]
+		positions = positions[len(some):]
 		var versions [atOnce]*Version
 		for i, at := range some {
 			versions[i] = &o.segmentOf(at).versions[at%segmentVersions]

@@ -93,17 +93,22 @@ type Set struct {
 
 // NewSet is empty, and has room for the steps of some commands.
 func NewSet(cmds []command.Command) *Set {
-	const usualTextBytes, usualFormBytes = 80, 112
-	steps, forms := 0, 0
+	const usualNameBytes, usualFormBytes = 40, 112
+	steps, textBytes, forms := 0, 0, 0
 	for i := range cmds {
-		switch cmds[i].Code() {
+		c := &cmds[i]
+		switch c.Code() {
+		case command.OpCapture, command.OpRelease:
+			textBytes += usualNameBytes
+			fallthrough
+		case command.OpHold:
+			forms++
+			fallthrough
 		case command.OpTransfer, command.OpPost:
-			steps++
-		case command.OpHold, command.OpCapture, command.OpRelease:
-			steps, forms = steps+1, forms+1
+			steps, textBytes = steps+1, textBytes+min(len(c.Body), MostTextBytes)+len(c.Login.User())
 		}
 	}
-	return &Set{Steps: make([]Step, 0, steps), texts: make([]byte, 0, steps*usualTextBytes), holds: make([]HoldPart, 0, forms), forms: make([]byte, 0, forms*usualFormBytes)}
+	return &Set{Steps: make([]Step, 0, steps), texts: make([]byte, 0, textBytes), holds: make([]HoldPart, 0, forms), forms: make([]byte, 0, forms*usualFormBytes)}
 }
 
 // HoldOf is for a step of a hold.
