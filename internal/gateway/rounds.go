@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"holdout/internal/stagetrace"
 	"sync"
 	"time"
 
@@ -88,7 +89,7 @@ func (o roundOutcome) rest(due time.Duration) (gap, secondHalf time.Duration) {
 	if due > 0 {
 		return due, 0
 	}
-	if gap = o.gap(); gap > sched.LongestGap {
+	if gap = o.gap(); gap > sched.LongestGap && !stagetrace.NoHalf {
 		return gap / 2, gap / 2
 	}
 	return gap, 0

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"holdout/internal/stagetrace"
 	"slices"
 
 	"holdout/internal/cluster"
@@ -96,6 +97,7 @@ func (s *Sequencer) enqueueBatch(from cluster.Process, b *Listed, size int) {
 		}
 		s.enqueue(at, &job{queue: q, from: from, batch: engine.Batch(*b.Batch), listed: b, bytes: size, arrival: b.Arrival, mayPark: b.mayPark, needsProof: b.needsProof})
 		s.proofs.unasked = true
+		stagetrace.Line("Q %d %d %d", b.Stream, b.Number, stagetrace.Now())
 	}
 }
 

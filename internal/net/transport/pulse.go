@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"holdout/internal/stagetrace"
 	"io"
 	"net"
 	"time"
@@ -21,7 +22,9 @@ func (n *Network) timePulses() {
 		select {
 		case <-ticker.C:
 			close(n.pulseDue.Swap(make(chan struct{})).(chan struct{}))
-			n.restartBBR()
+			if !stagetrace.NoRestart {
+				n.restartBBR()
+			}
 		case <-n.ctx.Done():
 			return
 		}
