@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"holdout/internal/stagetrace"
-	"math/rand/v2"
 	"time"
 
 	"holdout/internal/api/gatewayapi"
@@ -61,9 +59,6 @@ func (sh *shard) timeAnswer(answered *request) {
 	latency := &sh.readLatency
 	if answered.Write {
 		latency = &sh.writeLatency
-		if t := answered.Trace; rand.Uint32()%32 == 0 {
-			stagetrace.Line("W %d %d %d %d %d %d %d", t[0], t[1], t[4], stagetrace.Now()-(sh.clock.Monotonic()-answered.Came).Microseconds(), t[2], t[3], stagetrace.Now())
-		}
 		sh.lateness.Observe(sh.now-answered.Came, 1+uint64(answered.Merged))
 	}
 	latency.Observe(sh.now-answered.Came, 1+uint64(answered.Merged))

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"holdout/internal/stagetrace"
 	"sync"
 	"time"
 
@@ -89,7 +88,7 @@ func (o roundOutcome) rest(due time.Duration) (gap, secondHalf time.Duration) {
 	if due > 0 {
 		return due, 0
 	}
-	if gap = o.gap(); gap > sched.LongestGap && !stagetrace.NoHalf {
+	if gap = o.gap(); gap > sched.LongestGap {
 		return gap / 2, gap / 2
 	}
 	return gap, 0

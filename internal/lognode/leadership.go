@@ -3,7 +3,6 @@ package lognode
 import (
 	"context"
 	"fmt"
-	"holdout/internal/stagetrace"
 	"math/rand/v2"
 	"runtime/debug"
 	"strings"
@@ -372,7 +371,7 @@ func (r *leadership) gatherAfter(entry logpos.Position, bytes int) {
 	// A payment takes about 70 bytes of an entry and a microsecond of the executor. So the gap lasts about as long as the entry took to make.
 	const perByte = 15 * time.Nanosecond
 	if gap := sched.Gap(int(entry.Index-r.released.Index), time.Duration(bytes)*perByte); gap > 0 {
-		r.gap.Reset(min(gap, stagetrace.EntryGap))
+		r.gap.Reset(gap)
 		r.gathered = r.gap.C
 	}
 }

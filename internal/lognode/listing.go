@@ -1,7 +1,6 @@
 package lognode
 
 import (
-	"holdout/internal/stagetrace"
 	"sync/atomic"
 
 	"holdout/internal/cluster"
@@ -25,7 +24,6 @@ func (s *Server) onBatch(from cluster.Process, batch *wire.Batch, frameBytes int
 		s.tellStanding(from)
 		return
 	}
-	came := stagetrace.Now()
 	list := func() input {
 		listed := sequencer.List(batch, s.layout.Current().HashSecret)
 		size := max(frameBytes, listed.LeastSize())
@@ -33,7 +31,6 @@ func (s *Server) onBatch(from cluster.Process, batch *wire.Batch, frameBytes int
 		if directory := r.directory.Load(); directory != nil {
 			listed.Link(directory)
 		}
-		stagetrace.Line("L %d %d %d %d %d", batch.Stream, batch.Number, came, stagetrace.Now(), len(batch.Commands))
 		return input{from: from, message: listed, size: size}
 	}
 	if !batch.Heavy { // heavy batches have a connection and a stream of their own

@@ -30,7 +30,6 @@ type Call struct {
 	Price         admission.Price
 	Followed      [][]byte // keys that a read does not name, but that an earlier attempt found it to need
 
-	Trace   [5]int64
 	At      logpos.Index // where the read path found the reply
 	present engine.Time  // the earliest that the read path has named for it, or zero: see reads.evaluate
 }

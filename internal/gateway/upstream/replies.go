@@ -1,7 +1,6 @@
 package upstream
 
 import (
-	"holdout/internal/stagetrace"
 	"time"
 
 	"holdout/internal/engine"
@@ -108,7 +107,6 @@ func countParked(replies []engine.Reply) (parked int) {
 // answer may be lost. A deferral that came early would take back an earlier command that has already run.
 func (s *Stream) deliver(b *batch) {
 	withheld, stored := false, 0
-	traced, countOf := stagetrace.Now(), len(b.replies)-countParked(b.replies)
 	// The time without a leader is no queue. But an answer that comes just after it is no quicker than others.
 	now := s.router.now()
 	back := refund{sentAt: max(b.sentAt, min(s.since, now-s.RoundTrip.Smoothed)), now: now}
@@ -121,9 +119,6 @@ func (s *Stream) deliver(b *batch) {
 			s.giveUp(t, "its deadline has passed")
 		default:
 			back.add(t)
-			if c := t.call(); c != nil {
-				c.Trace[3], c.Trace[4] = traced, int64(countOf)
-			}
 			stored += int(t.Stored)
 			s.settle(t, &b.replies[i])
 			t.Connection.Complete(t, &b.replies[i])

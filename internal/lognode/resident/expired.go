@@ -3,7 +3,6 @@ package resident
 import (
 	"holdout/internal/engine"
 	"holdout/internal/engine/schema"
-	"holdout/internal/stagetrace"
 )
 
 // No client is told when its hold expires, so it soon asks, with LOOKUP or a late CAPTURE. Every later
@@ -26,7 +25,7 @@ type expiredHolds struct {
 // note is for each write of an id. It drops the former record, and keeps the new one if it may.
 func (e *expiredHolds) note(id fingerprint, record []byte, mayKeep bool) {
 	slot := id.hash % expiredSlots
-	if mayKeep && !stagetrace.NoExpired && len(record) > 0 && len(record) <= largestExpiredHold && schema.State(record[0]) == schema.StateExpired {
+	if mayKeep && len(record) > 0 && len(record) <= largestExpiredHold && schema.State(record[0]) == schema.StateExpired {
 		if e.ids == nil {
 			e.ids, e.records = new([expiredSlots]fingerprint), new([expiredSlots][]byte)
 		}

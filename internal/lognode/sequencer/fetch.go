@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"bytes"
-	"holdout/internal/stagetrace"
 	"maps"
 	"slices"
 	"time"
@@ -138,11 +137,6 @@ func (s *Sequencer) sendFetches(wants []want) {
 			f.timeout = lastTimeout
 		}
 		s.fetches[request.ID] = f
-		spaces := []byte{}
-		for _, k := range request.Keys {
-			spaces = append(spaces, k[0])
-		}
-		stagetrace.Line("F %d %d %x", request.ID, stagetrace.Now(), spaces)
 		s.nextFetch++
 		s.world.Send(share.Store, request)
 	}
@@ -163,7 +157,6 @@ func (s *Sequencer) onFetched(from cluster.Process, m *wire.Fetched) {
 	if f == nil {
 		return
 	}
-	stagetrace.Line("A %d %d", m.ID, stagetrace.Now())
 	if from == f.store && !f.request.Heavy {
 		s.lastAnswers[f.store] = lastAnswer{m.ID, s.now.Now}
 	}

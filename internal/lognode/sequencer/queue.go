@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"cmp"
-	"holdout/internal/stagetrace"
 	"slices"
 
 	"holdout/internal/cluster"
@@ -97,7 +96,6 @@ func (s *Sequencer) enqueueBatch(from cluster.Process, b *Listed, size int) {
 		}
 		s.enqueue(at, &job{queue: q, from: from, batch: engine.Batch(*b.Batch), listed: b, bytes: size, arrival: b.Arrival, mayPark: b.mayPark, needsProof: b.needsProof})
 		s.proofs.unasked = true
-		stagetrace.Line("Q %d %d %d", b.Stream, b.Number, stagetrace.Now())
 	}
 }
 

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"holdout/internal/stagetrace"
 	"io"
 	"net"
 	"time"
@@ -22,9 +21,7 @@ func (n *Network) timePulses() {
 		select {
 		case <-ticker.C:
 			close(n.pulseDue.Swap(make(chan struct{})).(chan struct{}))
-			if !stagetrace.NoRestart {
-				n.restartBBR()
-			}
+			n.restartBBR()
 		case <-n.ctx.Done():
 			return
 		}
