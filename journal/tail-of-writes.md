@@ -63,6 +63,7 @@ Each row adds to the one above, over TCP as described. They ran in this order, o
 | **rounds for writes** (kept) | 49.1 | 58.7 | 86.0 | 62.7 | 11.7 |
 | the leader's gap is 1 ms (not kept) | 48.2 | 56.6 | 84.7 | 62.6 | 11.5 |
 
+These are single runs of one build with switches, and none alternated with release 1.4.0. The BBR restart is in four of them, and the tail that it removes is in both of the others.
 The expired holds' gain is within the noise on this quiet host, and only the counted fetches show it. The leader's shorter gap makes 590 entries a second instead of 380, each with a sync at every site. Files in memory hide that price, so it needs a trial on separate disks first.
 
 ## What stands in the way
