@@ -57,16 +57,17 @@ None but the last was built.
 
 **[Package `warmup`](../internal/net/warmup/warmup.go) sends padding when the busiest log has been silent for 20 ms,** or for half as long again as its longest recent gap. That is about 40 ms after a cut, where an election begins after 200.
 The padding is pulses, so no format changed. It fills a window, but never waits in front of a frame. Its size follows the measured rate and the kernel's round trip, so a link to a nearby proxy gets none.
-A failover at half of the peak cost 1 to 12 MB in the whole cluster. Between failovers, on busy cores, 19 false alarms in 12 s cost 0.6 MB, beside about 45 MB a second of traffic.
+A failover at half of the peak cost 1 to 12 MB in the whole cluster. Between failovers, on busy cores, 19 false alarms in 16 s cost 0.6 MB.
 
 The first version had a store go by any frame of its own log. That log keeps talking without a leader, so the store stopped after a round trip. It now goes by entries.
 
 **A site that is too far away to vote tells where its log ends with its ticket.** Of four sites, two and the panel elect a leader, but a write needs three. The third had no ticket in time, so Raft probed it: one round trip to be refused, and one for a single message.
 Its word is now taken as a vote's is, if the entry is of the term just before. No earlier leader can replace such an entry, and its acknowledgement commits nothing, so no rule of safety changed.
 In the simulator, with that site 120 ms away, writes resume within 560 ms in all eight tellings of `far_voter_is_not_probed`, and before in none.
+That story was narrowed after one of its first tellings failed, and leaves out [elections that need the far site themselves](bug-election-waits-for-a-far-voter.md). Those gain nothing.
 
 The first version did this after every election ("voting: spare a site that was too far to vote Raft's probe"). Thirteen existing tests of the simulator then failed. In two, other random numbers had made the lead move for speed in the middle of the story, and we did not read ten.
-**The last shows an open fault, with or without this change.** Of three sites, one has a link of 1.1 Mbit/s under a write of 4 MB, and another's disk stalls. Writes did not resume within 90 s in 74 of 150 tellings, which the dice of `huge_write_on_a_failed_link_costs_only_time` miss.
+**The last shows an open fault, with or without this change.** Of three sites, one has a link of 1.1 Mbit/s under a write of 4 MB, and another's disk stalls. Writes did not resume within 90 s in 74 of 150 tellings, which the dice of `huge_write_on_a_failed_link_costs_only_time` miss. They resumed after two to ten minutes. `TestWritesResumeWhenOneFollowerStallsAndAHugeWriteMustReachTheOther` shows it.
 The rule now applies only after a tie, the one case in which it gains.
 
 **The time between two followers' probes no longer counts as a gap of their link.** The last but one site is dropped after 500 ms of silence, or 2.5 times its longest gap. Probes come 200 to 240 ms apart, so a leader of less than a minute was dropped after 575 to 640 ms. The 500 ms stay.
@@ -85,12 +86,27 @@ The full peak, with 100,000 accounts and 16 cores for the whole cluster, in thre
 In the first pair the host took cores, and writes were already up to 4.7 s and 1.2 s late before the first loss. Only the third pair had a calm host. The processor time of the runs was the same within 1%.
 We did not measure the two windows apart, nor the two changes to the voting core on real processes.
 
+Two later runs of `9b4b1033` had no partner, and the host took cores again. From five sites down, CUBIC gave 1,927, 1,674, 627 and 1,134, and then 471, 743, 541 and 741. BBR gave 1,718, 722, 723 and 768, and then 663, 583, 566 and 783.
+In the first of them, writes were up to 1.4 s late between the losses too. That does not explain its 1,134 at two sites, which we did not trace.
+
+**On 21 separate machines,** with BBR, 40 million accounts and frozen leaders, each build ran once. The second has both windows and other work on speed, but not the two changes to the voting core.
+
+| the slowest write, s | five sites | four | three | two |
+|---|---|---|---|---|
+| `41dcebf0` | 1.20 | 0.55 | 0.69 | 0.85 |
+| `2c0a73d3` | 0.42 | 0.43 | 0.59 | 1.09 |
+
+In the last loss, the host took 3.2 of the new leader's 8 cores.
+
+**The burst,** with REFs and limits, lost its leader of five sites once on those machines. The slowest write took 0.66 s.
+One machine of 32 cores could not show it. In three runs writes were 2 to 12 s late before the first loss, and the slowest took 8 to 13 s.
+
 ## What stands in the way
 
-**The goal of 0.5 s is met only at five sites.**
+**The goal of 0.5 s is met only at five sites, and on separate machines at four. At two sites a calm host stays just under 0.8 s, and a busy one does not.**
 
 - **At three sites the survivors can be 66 ms apart.** The pre-vote, the vote and the commit then take 200 ms after 230 ms of silence, and the write's own way adds 90. With open windows it took 574 ms.
-- **Slow start still costs up to 150 ms there.** An election lasts four such round trips, and the peak needs six.
+- **Slow start probably still costs 100 to 200 ms there.** An election lasts four such round trips, and the peak needs six.
 - **At two sites, the dead one is dropped only after 500 ms,** and that takes two round trips to the panel. A shorter wait would let a pause cost the last spare copy.
 - **A planned handover is not warmed,** since no log falls silent. It has only the larger receive buffers.
 

@@ -90,3 +90,13 @@ func TestWritesResumeWhenTheLeaderDiesJustAfterALinkThins(t *testing.T) {
 	}
 	known.Bug(t, "backlog-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, tell("1.1"))
 }
+
+// The story huge_write_on_a_failed_link_costs_only_time lets the dice choose whose disk stalls, and they do not choose this follower.
+func TestWritesResumeWhenOneFollowerStallsAndAHugeWriteMustReachTheOther(t *testing.T) {
+	story := must(ParseStory(`The cluster is down to 3 sites and three witnesses.
+		Call one of the followers F. Call the followers but F Y.
+		The links from F to the sites carry 1.1 Mbit/s.
+		The leader takes 1 writes of 4,000,000 bytes, 1 a second.
+		0.1 s pass. The disk of Y stalls. 1 s passes. Within 90 s, writes resume.`))
+	known.Bug(t, "huge-write-on-a-thin-link", `"Within 90 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
+}
