@@ -124,7 +124,7 @@ func TestALinkLeadsToItsOwnKeyForAsLongAsItsLeaseIsValid(t *testing.T) {
 			n := random.Uint64N(1 << random.IntN(20))
 			batch.keys[i] = Key{Keyed: n * 0xff51afd7ed558ccd, Hash: uint32(n * 0x9e3779b97f4a7c15 >> 32)}
 		}
-		go func() { directory.LinkAll(batch.keys, batch.lease, new(Hints)); done <- batch }()
+		go func(own linked) { directory.LinkAll(own.keys, own.lease, new(Hints)); done <- own }(batch)
 		if waiting = append(waiting, done); len(waiting) < 8 {
 			continue
 		}
