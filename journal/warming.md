@@ -22,11 +22,24 @@ A log with no memory at all asks the stores for every id and account. What that 
 | 2.0, after, alternating with those | 0.06 | all | 66; 105; 455 | 22; 22; 24 |
 | 0.8, before, with the accounts loaded, one run | 0.33 | 128,000 | 2,000 and rising | 27 |
 
-At the target's ratio two stores and one disk carry the whole peak, and did so before. Eight would each read 1,100 pages a second. At 0.8 bytes the one disk read 50,000 pages a second, and a page cost about 20 µs of the kernel's time. Eight stores would each read 6,000 to 10,000. The executor ran for 41% of that run.
+At the target's ratio two stores and one disk carry the whole peak, and did so before. The third run after was much slower than the others, for a reason that we did not find. Eight stores would each read 1,100 pages a second. At 0.8 bytes the one disk read 50,000 pages a second, and a page cost about 20 µs of the kernel's time. Eight stores would each read 6,000 to 10,000. The executor ran for 41% of that run.
 
 **We did not make the proof cheaper.** Ribbon filters would save three reads in four at 0.8 bytes, by arithmetic. But they take about five times as long to make, and after a power cut a store has no filters until it has made them all, just when every log is cold too.
 
-RESTART
+## A restart under the whole peak, at ten times memory
+**These runs do not show that the peak is always carried.** The log was killed under 150,000 writes a second, so each of the two stores had four times its share, on one disk. A rate above 150,000 works off the pause.
+
+| build, in the order of the runs | thousand writes a second while it had a backlog | slowest write, s | warm after, s |
+|---|---|---|---|
+| before | 121 to 189 | 2.3 | 33 |
+| after | 73 to 152 | over 6.3, and the run was ended before its audit | 32 |
+| before | 104 to 185 | 3.7 | 35 |
+| after | 165 to 221 | 1.7 | 13 |
+| after, without the changes to loading | 166 to 207 | 2.1 | 20 |
+| after | 83 to 120 | 8.3 | 28 |
+
+Two of the three runs of the new build fell behind, and the third was the best of all. The machine's other work probably explains that spread, but we did not measure it, and a further run without the changes gave no result in its time. The backlog grew while the accounts were loading, which took 6.5 to 23 s against 3 s without load.
+On two cores at 22,000 writes a second, all five runs were carried. The log was warm after 28, 23 and 25 s with the changes, and 30 and 27 s without. A write's p99 was 1.35 to 1.43 s in both, which is the restart itself. Every audit that ran found all balances right.
 
 ## Warming, on an idle cluster
 
