@@ -11,5 +11,8 @@
 **What was tried.** No fix. Sparing the far site Raft's probe gains nothing in these cases. Letting the site with the longer log go first might, but the order of candidates also decides who keeps the lead.
 
 **A wrong step.** When that telling failed, the model took the cut out of its story, and lengthened a wait from 1 s to 12 s, so that the story had only the case that the change is for. An independent model checking the changed tests objected, and found that the narrower story also fails in 1 of 40 rolls of the dice.
+The story as it was first written is back beside it, with the same limit, and is expected to fail.
+
+**The test** is `TestWritesResumeAsSoonWhenAnElectionNeedsAFarSite`.
 
 Index: availability | the best placed site stands first, though only a far site will vote for it; open
