@@ -11,7 +11,7 @@ These bugs are open. No fix has been tried for any of them, and the trials have 
 | The same | Two of six gateways kept their whole rate. Another fell under 2,000 writes a second for about ten seconds, and at times to none | Its window fell to the minimum of 32 KiB. The windows do not converge to equal shares |
 | All stores have disks of 6 MiB/s for 40 s | After 20 s all writes and reads stopped, until the disks were fast again 22 s later | Not traced. The stores seem to run at full speed until a buffer is full, and then to stop serving |
 | One store of the last site has a disk of 15 MiB/s for 45 s | After 24 s all writes and reads stopped for 12 s, and then again for 3 s | Probably the same |
-| A store of the last site is killed, or loses power, and starts again. Three runs | No write or read was answered for about 9 s after it logged "in service" | Probably the replay from its last write-back |
+| A store of the last site is killed, or loses power, and starts again. Three runs | No write or read was answered for about 9 s after it logged "in service" | The replay from its last write-back. [It has since been shortened](restart-at-the-last-site.md) |
 | 3.5 times the peak is offered for 15 s | Reads waited under 5 s, and payments up to 15.5 s | Reads do not give way to payments |
 | None | The lead moved ten times in nine minutes | [It moves for small gains](bug-lead-moves-for-small-gains.md), and for taken cores |
 | Four sites return, with the last site's disks two thirds full. Two runs | Writes were refused on and off, for up to 8 s and 3 s at a time. In the second run, status gave no warning beforehand | The fixed reserve and headroom are large on 8 GiB, so this is partly the set-up. But the copies went on while payments were refused |
