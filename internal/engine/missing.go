@@ -117,6 +117,9 @@ func (s *shortfall) need(key []byte) (record []byte, fetched bool) {
 }
 
 func (s *shortfall) commands(cmds []Command) {
+	if x, isExecutor := s.view.(*Executor); isExecutor && len(cmds) > 0 {
+		x.prefetchTable(x.table)
+	}
 	for i := range cmds {
 		s.command(&cmds[i])
 	}

@@ -197,11 +197,11 @@ func (m *machine) usePreparation(c *Command) {
 }
 
 // prefetchTable loads what the commands of a table will read, which other cores wrote some time ago.
-// It changes nothing. The loads of each loop do not depend on each other, so the processor waits for many at a time.
+// A batch that has waited is loaded again, unless few of its commands are left. It changes nothing. The loads of each loop do not depend on each other, so the processor waits for many at a time.
 func (x *Executor) prefetchTable(t *Table) {
 	const versionsInCache = 2000
 	now := x.Overlay().Last() + 1
-	if t.prefetchedAt != 0 && now-t.prefetchedAt < versionsInCache {
+	if t == nil || t.fewLeft || t.prefetchedAt != 0 && now-t.prefetchedAt < versionsInCache {
 		return
 	}
 	t.prefetchedAt = now

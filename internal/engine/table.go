@@ -37,6 +37,7 @@ type Table struct {
 	hints     overlay.Hints
 	heldLinks int // see Executor.Show
 
+	fewLeft      bool             // of its commands, after a part
 	prefetchedAt overlay.Position // see prefetchTable
 }
 

@@ -47,6 +47,9 @@ type busyLeader struct {
 	last      logpos.Index
 	proposed  [][]byte // the entries that are not yet released
 	answers   []*wire.Fetched
+	onTheWay  [][]*wire.Fetched // the answers of each of the last steps
+	steps     int
+	lateBy    int // steps
 
 	listing                      atomic.Int64
 	running, expanding, applying time.Duration
@@ -122,6 +125,7 @@ func (l *busyLeader) frames(batches int, line func(n int) string) [][]byte {
 // mix is a variant of the usual one.
 type mix struct {
 	refsAndLimits bool
+	lateStores    bool // they answer so late that most commands are parked behind a LOOKUP, as with deep pipelines
 	hotPayee      bool // one account gets all payments, where otherwise ten get a fifth
 }
 
@@ -210,10 +214,12 @@ func (l *busyLeader) step(batches []*Listed, now Conditions) {
 	for _, batch := range batches {
 		l.seq.Receive(gateway, batch, 0)
 	}
-	for ; len(l.answers) > 0; l.answers = l.answers[1:] {
-		l.seq.Receive("chi/store-0", l.answers[0], 0)
+	for l.onTheWay, l.answers = append(l.onTheWay, l.answers), nil; len(l.onTheWay) > l.lateBy; l.onTheWay = l.onTheWay[1:] {
+		for _, answer := range l.onTheWay[0] {
+			l.seq.Receive("chi/store-0", answer, 0)
+		}
 	}
-	if l.last%6 == 0 {
+	if l.steps++; l.steps%6 == 0 {
 		l.seq.Tick(now)
 	}
 	for l.seq.Step(now) && l.seq.queuedBytes >= 2*mixBatchesPerEntry*requestOverhead {
@@ -259,10 +265,15 @@ func BenchmarkTheUsualMix(b *testing.B) { mix{}.benchmark(b) }
 func BenchmarkTheMixWithRefsAndLimits(b *testing.B) { mix{refsAndLimits: true}.benchmark(b) }
 func BenchmarkTheMixWithAHotPayee(b *testing.B)     { mix{hotPayee: true}.benchmark(b) }
 
+func BenchmarkTheMixWithLateStores(b *testing.B) { mix{lateStores: true}.benchmark(b) }
+
 func (m mix) benchmark(b *testing.B) {
 	for b.Loop() {
 		l := newBusyLeader(b)
 		l.run(l.frames(mixAccounts/mixCommandsPerBatch, m.open))
+		if m.lateStores {
+			l.lateBy = 3
+		}
 		l.measure(b, l.frames(mixBatches, m.line))
 		l.tables.Reset(logpos.Position{})
 	}
@@ -275,4 +286,5 @@ func (l *busyLeader) measure(b *testing.B, frames [][]byte) {
 		b.ReportMetric(float64(spent)/(mixBatches*mixCommandsPerBatch), unit)
 	}
 	b.ReportMetric(float64(l.mostOverlayBytes>>20), "MiB-overlay")
+	b.ReportMetric(100*float64(l.seq.ParkedBatches())/mixBatches, "%parked")
 }

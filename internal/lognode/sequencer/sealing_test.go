@@ -17,6 +17,9 @@ func (s *stream) backlog(first string) (batches []*wire.Batch) {
 			lines = append(lines, fmt.Sprintf("TRANSFER %032d a b 1", 1000*s.sent+uint64(i)))
 		}
 		b := s.batch(lines...)
+		for i, c := range b.Commands {
+			b.Commands[i] = c.Chained(1)
+		}
 		listed := s.list(b)
 		listed.Link(s.seq.Directory())
 		s.seq.Receive(gateway, listed, 0)
@@ -89,4 +92,27 @@ func TestHeavyWorkGetsItsTurnBetweenFullEntries(t *testing.T) {
 	if s.seq.Step(s.conditions()); len(s.seq.heavy.queues) > 0 || len(s.seq.queues) == 0 {
 		t.Errorf("after a step, %d heavy and %d light queues wait", len(s.seq.heavy.queues), len(s.seq.queues))
 	}
+}
+
+// A batch that begins behind a parked command of its chains is parked whole, and costs the executor twice.
+func TestNoBatchBeginsWhileParkedOnesFillTheEntries(t *testing.T) {
+	s := newBusyStream(t)
+	s.resident = func(key []byte) bool { return string(key) != "kcold" }
+	s.backlog("GET cold")
+	s.step()
+	s.now += 10 * time.Millisecond
+	s.step()
+	parked := s.seq.ParkedBatches()
+	if parked < 10 {
+		t.Fatalf("only %d batches are parked", parked)
+	}
+	for _, a := range s.takeAnswers() {
+		s.seq.Receive(a.to, a.message, 0)
+	}
+	batches := s.backlog("BALANCE a")
+	if s.step(); s.seq.ParkedBatches() != parked {
+		t.Errorf("%d more batches were parked", s.seq.ParkedBatches()-parked)
+	}
+	s.settle()
+	s.want(s.replyTo(batches[len(batches)-1]), 100_000-24_000)
 }
