@@ -30,8 +30,10 @@ type Times struct {
 	FirstFork uint64 `json:"first_fork,omitempty"`
 	LastFork  uint64 `json:"last_fork,omitempty"`
 
-	// ForkedAt is the Time from which a fork has given up writes, for as long as expiry stays paused. It is zero before format.Sixth.
-	ForkedAt Time `json:"forked_at,omitempty"`
+	// ForkedAt is the Time from which a fork has given up writes, and ForkedRetention was the IDRetention then.
+	// They are zero once expiry is resumed, and before format.Sixth.
+	ForkedAt        Time          `json:"forked_at,omitempty"`
+	ForkedRetention time.Duration `json:"forked_retention,omitempty"`
 	// HoldLag is how far the clock of the holds is behind Time. It never falls. See Executor.SetHoldClock.
 	HoldLag time.Duration `json:"hold_lag,omitempty"`
 	// Postings is the number of the last one, and PostingTime is the time in its cursor. Before the first they are PostingBase and zero.
@@ -81,6 +83,7 @@ func (t *Times) fields(f *codec.Fields) {
 	codec.BoolField(f, 18, &t.Importing)
 	codec.UintField(f, 19, &t.PostingBase)
 	codec.IntField(f, 20, &t.ForkedAt)
+	codec.IntField(f, 21, &t.ForkedRetention)
 }
 
 // skewFollows stands in the place of an Uptime, which is never negative.
@@ -142,7 +145,8 @@ func (t Times) JoinedWith(earlier Times) Times {
 
 // Restored gives the times at which a new cluster starts from a backup that has these.
 func (t Times) Restored() Times {
-	t.ExpiryPaused, t.Era, t.ForkedAt = true, 0, cmp.Or(t.ForkedAt, t.Time)
+	t.ExpiryPaused, t.Era = true, 0
+	t.ForkedAt, t.ForkedRetention = cmp.Or(t.ForkedAt, t.Time), cmp.Or(t.ForkedRetention, t.IDRetention)
 	t.FirstFork, t.LastFork = ForksAfter(t.FirstFork, t.Postings)
 	return t
 }
