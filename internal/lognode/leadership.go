@@ -4,13 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"holdout/internal/cluster"
@@ -221,10 +218,6 @@ func (r *leadership) serve(ctx context.Context, seq *sequencer.Sequencer) {
 	alarm := sched.NewTimer()
 	defer alarm.Stop()
 	defer r.gap.Stop()
-	if os.Getenv("PRIO") != "" {
-		runtime.LockOSThread()
-		fmt.Fprintln(os.Stderr, "prio", syscall.Setpriority(syscall.PRIO_PROCESS, syscall.Gettid(), -15))
-	}
 	defer r.server.meters.leave()
 	for {
 		r.server.meters.enter(sequencer.Running)

@@ -1,7 +1,6 @@
 package lognode
 
 import (
-	"os"
 	"sync/atomic"
 
 	"holdout/internal/cluster"
@@ -63,13 +62,6 @@ type lister struct {
 	latest   atomic.Pointer[chan struct{}] // closed once the latest batch is delivered
 }
 
-var listingAtOnce = func() chan struct{} {
-	if os.Getenv("CAP") != "" {
-		return make(chan struct{}, 3)
-	}
-	return make(chan struct{}, 1000)
-}()
-
 func newLister() *lister {
 	l, none := &lister{underWay: make(chan struct{}, listedAtOnce)}, make(chan struct{})
 	close(none)
@@ -83,9 +75,7 @@ func (l *lister) start(list func() input, deliver func(input)) {
 	delivered := make(chan struct{})
 	previous := *l.latest.Swap(&delivered)
 	go func() {
-		listingAtOnce <- struct{}{}
 		in := list()
-		<-listingAtOnce
 		<-previous
 		deliver(in)
 		<-l.underWay
