@@ -4,8 +4,9 @@
 
 [The executor](write-ceiling.md) was the only ceiling that a trial had met. Once it is faster, some other goroutine, window or machine is next. The aim was to make each good for 1.2 million writes a second of the usual mix.
 
-**The single goroutines and the windows now have about that much room. The leader's machine does not.** With eight cores, of which tunnels and the host take over two, it ends near 800,000 to 900,000.
-That is extrapolated from 550,000, and is no measurement.
+**The single goroutines and the windows now have about that much room. The leader's machine does not.** Its eight cores, of which tunnels and the host take about two, end it below 800,000 by extrapolation.
+**So the aim of cutting the leader's CPU was missed.** A later trial, with these changes and the new executor's first form, carried 470,000 writes a second, and the leader took 7.8 µs for each: see [the last section](#what-stands-in-the-way).
+The room of the goroutines is calculated from their times, since no run has reached 1.2 million.
 
 ## Where the time went
 
@@ -37,6 +38,8 @@ They took turns, but each key that was written paid for copying 24 slots. A slot
 
 Each large table now has a threshold of its own, for growing, for shrinking and for widening (674be336). So tables are copied exactly as fast as the need arises. Before its turn a table is widened only at 2 slots for each write.
 In `TestAFewLongerRecordsWidenTheTablesSlowly`, 50,000 writes copy 186,000 slots, against 1,139,000 before. The longest stall of `BenchmarkGrowth` was 95 ms against 205 while growing, and 212 against 196 while widening, in one run each.
+
+The later trial carried the burst through the loss of its leader, and the slowest write took 0.70 s. Its executor never waited for the tables. But it also had a faster executor, and we did not check whether any table was widened in it.
 
 **The cost** is that spilled records stay for longer, in a map on the heap, where each takes 64 bytes more. At worst that is one record in 32.
 **What remains:** if nearly every record that is written outgrows its slot at once, each must still pay for 23 slots. By these figures a leader would then carry about 170,000 writes a second, until 40 million accounts have been copied after 7 s.
@@ -70,6 +73,7 @@ A store that keeps up gets one entry in each message, and unfolds it in place. I
 | A second goroutine overwrites the accounts of a large entry, while the first writes its ids | 0676317e | The first then took 2.0 to 2.2 s instead of 2.4 to 2.7, and the second 1.3 to 1.5. That is 15% less time for 35% more CPU, on the machine whose CPU is the limit |
 | Three goroutines share the writes to a store's table | the same | That step took 0.8 s instead of 1.3, but unfolding took 3.0 to 3.5 instead of 2.0. We infer that the sharers had taken the reused records into other cores' caches |
 | Prefetch instructions, between the other work | 7841e75f | Alone, a line took 5 ns instead of 7.4. In the tables no gain could be told from the noise, which was 15% |
+| At most three goroutines list batches, and the executor has a thread of high priority | 52c2527d | The later trial's executor was off its core for 27% of the time. With a log and two stores on eight Zen 3 cores, neither change showed: 646, 628 and 776 thousand writes a second as it is, and 429 on a busy host; 627, 749 and 669 with the limit; 607, 751 and 680 with both. Those cores were nine tenths full, so this does not rule out a gain where some are idle |
 | Loading the tables' headers first | not kept | Likewise |
 | A larger table takes over the pages of an outgrown one | 4d44192c | Widening 40 million accounts took 4.6 s against 4.3. We had guessed that all fresh pages are slow, but only those that the process adds seem to be |
 
@@ -93,7 +97,21 @@ That is a sixth of a million. In the trial a gateway's machine was over half idl
 
 ## What stands in the way
 
-The leader's profile is flat. After the executor, its largest parts are lookups in the resident tables at 14%, applying to them at 13%, listing at 6%, and allocating and collecting at 8%.
-Encoding an entry once for all followers would save under 1%, and readers that take the tables' lock once instead of three times about as much. Neither was built.
+800,000 writes a second on that machine need the leader's process at about 6 µs for a write. These are its parts in the later trial, of 2c0a73d3 with 4 million accounts, whose leader had Zen 5 cores.
+
+| part | µs |
+|---|---|
+| the executor, and the goroutines that encode for it | 1.75 |
+| listing, with lookups in the resident tables and the new executor's links | 2.05 |
+| applying to the resident tables | 0.8 |
+| reading and decoding | 0.7 |
+| sending, of which a third is encryption | 0.65 |
+| expanding and cutting | 0.55 |
+| writing the log, and preparing its files | 0.55 |
+| the collector, the scheduler and the rest | 0.75 |
+
+The stages of this entry so cost about as much there as before. Most of the changes spread work over goroutines, and the small savings do not show between two trials on different hosts.
+No single function outside the kernel has over 5%. Encoding an entry once for all followers would save under 1%, and readers that take the tables' lock once instead of three times 1 to 3%. Neither was built.
+A larger step would be for the leader to fill its tables from the executor's overlay, and so not to expand its own entries.
 
 Index: speed, in the order of the work | the stages that come after the executor: expanding, the resident tables, a store's applier and writer, and the windows
