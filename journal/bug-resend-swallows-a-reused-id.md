@@ -18,16 +18,17 @@ A RESEND that repeats an id from before the fork gets ERR if that much could hav
 The first fix asked this only of an exact repeat. The same tester then lost a sweep with ALL: its RESEND names the amount and got IDCONFLICT, whose remedy replayed the old sweep as a survivor.
 The new error now comes before every other answer, including the SETTLED of an id that a RELEASE had barred.
 
-**That fix had three faults,** which an independent model found on the real programs.
+**That fix had four faults,** which an independent model found on the real programs.
 
 | case | what happened | fix |
 |---|---|---|
 | a second recovery interrupts the runbook | A write that had been resent between the two got the error. Its time was not that of its first attempt, so it got a new id and **paid twice** | The rule asked the wrong question. Only a time *before* the first attempt shows an earlier use, so a needless error now costs only a lookup |
 | `id_retention` is raised after the fork | The check went by the longer setting, and a lost payment stayed lost | The log keeps the retention of the fork beside its time |
+| the recovery is in format 9, and the leader changes before the upgrade | The time of the fork was gone, which read as no fork | Format 10 then assumes the earliest time, so each surviving write needs its lookup. A cluster that stays in format 9 has no such check after a change of leader |
 | both uses of an id were lost | The second was taken for a retry of the first | The cluster cannot tell those apart, but the client's list can. The runbook gives the later a new id |
 
 **Cost.** Two fields of format 10, during the pause. After a restore of a backup that is older than `id_retention`, each listed write that has survived needs that lookup.
 
-**Tests.** `TestARESENDIsNotTakenForARepeatOfAnIDThatItsHistoryHadForgotten`, `TestAnOldIDGetsItsOwnErrorWhateverItWasUsedFor` and `TestALongerRetentionAfterAForkHidesNoOldID`.
+**Tests.** `TestARESENDIsNotTakenForARepeatOfAnIDThatItsHistoryHadForgotten`, `TestAnOldIDGetsItsOwnErrorWhateverItWasUsedFor`, `TestAForkFromBeforeAnUpgradeHidesNoOldID` and `TestALongerRetentionAfterAForkHidesNoOldID`.
 
 Index: the books | a RESEND of an id that the lost history may have used anew now gets ERR, where it silently paid nothing
