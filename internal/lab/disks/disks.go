@@ -45,10 +45,12 @@ type Disk struct {
 	// OnlySyncs lets every other call pass unasked, and so at full speed. It must be set before Attach.
 	OnlySyncs bool
 
-	mu       sync.Mutex
-	state    State
-	waiting  []call // at most one for each thread of the process
-	unsynced *extent
+	mu        sync.Mutex
+	state     State
+	waiting   []call // at most one for each thread of the process
+	unsynced  *extent
+	queue     *queue // nil without caps
+	decisions int    // how often the waiting calls were decided again, which voids their timers
 }
 
 type extent struct {
@@ -60,8 +62,13 @@ type extent struct {
 func (d *Disk) Set(state State) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.state, d.unsynced = state, nil
+	d.decideAgain()
+}
+
+func (d *Disk) decideAgain() {
 	waiting := d.waiting
-	d.state, d.waiting, d.unsynced = state, nil, nil
+	d.waiting, d.decisions = nil, d.decisions+1
 	for _, c := range waiting {
 		d.decide(c)
 	}
@@ -79,11 +86,12 @@ func (d *Disk) decide(c call) {
 		c.reportNoSpace()
 	case c.measures():
 		c.proceed()
+	case c.flushes():
+		d.proceedAfter(c, d.queue.delay(c))
 	case d.state == FailingSync && c.syncs():
 		c.fail(unix.EIO)
 	case d.state == Slow && c.syncs():
-		time.AfterFunc(SlowSync, func() { d.finishSync(c) })
-		d.wait(c)
+		d.proceedAfter(c, SlowSync+d.queue.delay(c))
 	case d.state == Full && !c.reads():
 		c.fail(unix.ENOSPC)
 	case d.state == Tearing && !d.syncWaits() && !c.syncs():
@@ -92,7 +100,7 @@ func (d *Disk) decide(c call) {
 	case d.state == Stalled, d.state == Tearing && d.unsynced != nil && (c.syncs() || d.syncWaits()):
 		d.wait(c)
 	default:
-		c.proceed()
+		d.proceedAfter(c, d.queue.delay(c))
 	}
 }
 
@@ -101,14 +109,22 @@ func (d *Disk) wait(c call) {
 	d.waiting = append(slices.DeleteFunc(d.waiting, func(w call) bool { return w.thread == c.thread }), c)
 }
 
-// finishSync ends the delay of a Slow disk, unless the call is void or the state has changed.
-func (d *Disk) finishSync(c call) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if i := slices.Index(d.waiting, c); i >= 0 && d.state == Slow {
-		d.waiting = slices.Delete(d.waiting, i, i+1)
+// proceedAfter lets a call go ahead after a delay, unless it is void or was decided again by then.
+func (d *Disk) proceedAfter(c call, delay time.Duration) {
+	if delay <= 0 {
 		c.proceed()
+		return
 	}
+	d.wait(c)
+	decisions := d.decisions
+	time.AfterFunc(delay, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if i := slices.Index(d.waiting, c); i >= 0 && d.decisions == decisions {
+			d.waiting = slices.Delete(d.waiting, i, i+1)
+			c.proceed()
+		}
+	})
 }
 
 // forget drops the calls of a process that has ended.

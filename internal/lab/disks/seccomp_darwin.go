@@ -9,6 +9,7 @@ func (*Disk) Attach() (detach func(), err error) { return nil, ErrUnsupported }
 type call struct{ thread, listener int }
 
 func (call) syncs() bool      { return false }
+func (call) flushes() bool    { return false }
 func (call) reads() bool      { return false }
 func (call) written() *extent { return nil }
 func (call) proceed()         {}

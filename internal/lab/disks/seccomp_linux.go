@@ -46,7 +46,7 @@ func filter(onlySyncs bool) []unix.SockFilter {
 			code = append(code, unix.SockFilter{Code: ifEqual, K: number, Jf: 1}, ask)
 		}
 	}
-	if askAbout(unix.SYS_FSYNC, unix.SYS_FDATASYNC); onlySyncs {
+	if askAbout(unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_SYNC_FILE_RANGE); onlySyncs {
 		return append(code, allow)
 	}
 	askAbout(unix.SYS_PWRITE64, unix.SYS_PREAD64, unix.SYS_FALLOCATE, unix.SYS_STATFS)
@@ -100,6 +100,9 @@ func (d *Disk) listen(listener int, detached *atomic.Bool) {
 
 func (c call) syncs() bool { return c.number == unix.SYS_FSYNC || c.number == unix.SYS_FDATASYNC }
 func (c call) reads() bool { return c.number == unix.SYS_PREAD64 }
+
+// flushes reports whether the call hands part of a file to the disk. Only Caps affect it.
+func (c call) flushes() bool { return c.number == unix.SYS_SYNC_FILE_RANGE }
 
 func (c call) measures() bool { return c.number == unix.SYS_STATFS }
 

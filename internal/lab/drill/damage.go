@@ -148,6 +148,7 @@ func (s *Stage) mendDisks() {
 	for _, p := range s.Demo.Cluster().Processes() {
 		if disk := s.Demo.Disk(p); disk != nil {
 			disk.Set(disks.Sound)
+			disk.Cap(disks.Caps{})
 		}
 	}
 }

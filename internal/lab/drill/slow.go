@@ -34,6 +34,9 @@ var (
 	slowStores = slowness{"store-disks", "the syncs of a site's stores take 500 ms", func(s *Stage, site string) (cluster.Process, func()) {
 		return firstStore(site), s.slowDisks(s.Demo.Cluster().Stores(site)...)
 	}}
+	cappedLog = slowness{"log-bytes", "the disk of a log has 10 MiB/s", func(s *Stage, site string) (cluster.Process, func()) {
+		return cluster.LogAt(site), s.capDisks(disks.Caps{BytesPerSecond: 10 << 20}, cluster.LogAt(site))
+	}}
 	starvedStore = slowness{"store-cores", "a store runs for 10 ms in every 100", starve(firstStore)}
 	starvedLog   = slowness{"log-cores", "a log runs for 10 ms in every 100", starve(cluster.LogAt)}
 	slownesses   = []slowness{slowLog, slowStores, starvedStore, starvedLog}
@@ -57,6 +60,7 @@ func slowParts() Drill {
 	add("each", "all of those in a row", slowInTurn(5, slownesses...))
 	add("each-of-2", "the same at two sites", slowInTurn(2, slownesses...))
 	add("everywhere", "every disk is slow at once, so that nothing should move", slowEverywhere)
+	add("log-bytes", cappedLog.about+", at the leader and then at a follower", slowInTurn(5, cappedLog))
 	add("on-and-off", "the disk of the first leader's log is slow for 3 s in every 6", slowOnAndOff)
 	return d
 }
@@ -70,6 +74,18 @@ func (s *Stage) slowDisks(processes ...cluster.Process) (cure func()) {
 			s.setDisk(p, disks.Sound)
 		}
 	}
+}
+
+// capDisks gives each of the processes a disk with those caps.
+func (s *Stage) capDisks(caps disks.Caps, processes ...cluster.Process) (cure func()) {
+	set := func(caps disks.Caps) {
+		for _, p := range processes {
+			s.Mark("the disk of " + string(p) + " is " + caps.String())
+			s.Demo.Disk(p).Cap(caps)
+		}
+	}
+	set(caps)
+	return func() { set(disks.Caps{}) }
 }
 
 func slowInTurn(sites int, kinds ...slowness) func(*Stage) {
