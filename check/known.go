@@ -23,7 +23,6 @@ var breaks = map[string]string{
 	"B5 D12":        "backlog-on-a-thin-link",
 	"B6":            "slow-disk-leaves-one-copy flood-on-thin-links-costs-copies",
 	"D11 D47":       "starved-witness-moves-the-lead",
-	"D31 D53":       "strangers-send-without-limit",
 	"B15":           "damaged-index-stops-last-site",
 	"D2 D3 D24 D25": "one-racing-clock one-stepped-clock last-site-one-clock stopped-clock-expires-nothing step-back-expires-nothing",
 	"D3 D24 D25":    "stale-answers-bear-out-a-slow-clock wrong-clocks-left-alone far-clock-ends-a-hold-early",

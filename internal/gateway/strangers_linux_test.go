@@ -3,13 +3,11 @@ package gateway
 import (
 	"bufio"
 	"crypto/tls"
-	"errors"
 	"io"
 	"strings"
 	"testing"
 
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 )
 
 // Before its login a connection may send 256 commands of 8 KiB, which is 2 MiB. A login that succeeds shows that all before it was read.
@@ -24,9 +22,7 @@ func TestAConnectionWithoutALoginIsClosedAtItsLimitOfBytes(t *testing.T) {
 	if !logsInAfter(1) {
 		t.Fatal("one empty line prevents a login")
 	}
-	var seen error
 	if logsInAfter(3 << 19) {
-		seen = errors.New("the gateway read 3 MiB before the login")
+		t.Error("the gateway read 3 MiB before the login")
 	}
-	known.Bug(t, "strangers-send-without-limit", "before the login", seen)
 }

@@ -11,9 +11,9 @@ const blanks = " \t\r\v\f"
 
 const errQuotes = ProtocolError("unbalanced quotes in request")
 
-// httpLine matches the first line of an HTTP request with any method, or its Host header. A web page, or a service that
-// fetches a given URL, can send one to a gateway, and its body must not run as commands.
-var httpLine = regexp.MustCompile(`^(\S+ (/|\*|\w+://)\S* HTTP/\d(\.\d)?$|(?i:host:))`)
+// httpLine matches the first line of an HTTP request with any method, its Host header, or one of the two without which it has
+// no body. A web page, or a service that fetches a given URL, can send one to a gateway, and its body must not run as commands.
+var httpLine = regexp.MustCompile(`^(\S+ (/|\*|\w+://)\S* HTTP/\d(\.\d)?$|(?i:host|content-length|transfer-encoding):)`)
 
 // inline splits a line as typed into telnet: words, "with escapes\n" or 'as they are'.
 func (r *Reader) inline(line []byte) error {

@@ -46,6 +46,8 @@ var stories = []struct{ name, input, want string }{
 	{"another method", "PUT /a?b HTTP/1.0\r\n\r\nDEL k\r\n", "ERR Protocol error: this port speaks the Redis protocol, not HTTP"},
 	{"a proxy's request", "PATCH http://a/ HTTP/1.1\r\n\r\nDEL k\r\n", "ERR Protocol error: this port speaks the Redis protocol, not HTTP"},
 	{"a header in lower case", "host: a\r\n\r\nDEL k\r\n", "ERR Protocol error: this port speaks the Redis protocol, not HTTP"},
+	{"a body without a Host", "CONTENT-LENGTH:7\r\n\r\nDEL k\r\n", "ERR Protocol error: this port speaks the Redis protocol, not HTTP"},
+	{"a body in chunks", "Transfer-Encoding: chunked\r\n\r\n7\r\nDEL k\r\n", "ERR Protocol error: this port speaks the Redis protocol, not HTTP"},
 	{"a value that names HTTP", "SET k HTTP/1.1\r\n", `["SET" "k" "HTTP/1.1"]`},
 	{"the ledger's POST", "POST HTTP/1.1 LEGS 1\r\n", `["POST" "HTTP/1.1" "LEGS" "1"]`},
 	{"cut short", "*2\r\n$3\r\nGET\r\n$5\r\nab", ""},

@@ -102,7 +102,7 @@ func (c *connection) serve() {
 	c.payIfOutsized(closingCost)
 	c.setNonblocking(false)
 	if delivered {
-		closeGracefully(c.socket, c.pay)
+		closeGracefully(c.socket, c.session.Pending, c.pay)
 	} else {
 		c.socket.Close()
 	}

@@ -2,9 +2,12 @@ package session
 
 import (
 	"errors"
+	"io"
 	"net"
 	"os"
 	"time"
+
+	"holdout/internal/net/preauth"
 )
 
 const (
@@ -31,18 +34,23 @@ func resetOnClose(socket net.Conn, reset bool) {
 // still on its way. So input is swallowed until the client closes too, or has
 // fallen quiet with all replies delivered. Errors are ignored: it may be gone.
 // It calls pay with the cost of that, since a client could otherwise flood the gateway after a QUIT.
-func closeGracefully(socket net.Conn, pay func(bytes int)) {
+// That input counts as any other if the client is still pending.
+func closeGracefully(socket net.Conn, pending *preauth.Pending, pay func(bytes int)) {
 	defer socket.Close()
 	resetOnClose(socket, false)
 	if half, ok := socket.(interface{ CloseWrite() error }); !ok || half.CloseWrite() != nil {
 		return
 	}
 	socket = beneathTLS(socket)
+	var input io.Reader = socket
+	if pending != nil {
+		input = pending.Input(socket)
+	}
 	const readsPerPayment, readCost = 8, 512
 	swallowed, reads := make([]byte, 4<<10), 0
 	for began := time.Now(); time.Since(began) < maxLinger; {
 		socket.SetReadDeadline(time.Now().Add(quietFor))
-		_, err := socket.Read(swallowed)
+		_, err := input.Read(swallowed)
 		if reads++; reads%readsPerPayment == 0 {
 			pay(readsPerPayment * readCost)
 		}

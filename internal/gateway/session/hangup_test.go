@@ -32,7 +32,7 @@ func TestAGracefulCloseDeliversRepliesToAClientThatIsStillSending(t *testing.T) 
 
 	server.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
 	written, _ := server.Write(make([]byte, 64<<20)) // until the buffers of both ends are full
-	go closeGracefully(server, func(int) {})
+	go closeGracefully(server, nil, func(int) {})
 	time.Sleep(2 * quietFor)
 	_, err = client.Write([]byte("PING\r\n"))
 	must(t, err)

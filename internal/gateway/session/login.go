@@ -15,8 +15,8 @@ import (
 	"holdout/internal/resp"
 )
 
-// What a client may do before it has logged in. With the limit on the number of such
-// connections, these bound the memory and the work that they can cost.
+// What a client may do before it has logged in. With the limits of package preauth on such
+// connections and their bytes, these bound the memory and the work that they can cost.
 const (
 	unauthenticatedCommandBytes = 8 << 10
 	unauthenticatedCommands     = 256 // then it is hung up on
@@ -53,7 +53,7 @@ func (s *Service) Secure(raw net.Conn) (net.Conn, Login) {
 		return raw, Login{user: anyone}
 	}
 	pending := s.pending.Enter(raw)
-	secured := socket.Server(raw, pending.Greeting(s.Config.Keys.Answering(tls.NoClientCert)))
+	secured := pending.Secure(s.Config.Keys.Answering(tls.NoClientCert))
 	return secured, Login{Pending: pending, secured: secured.Conn}
 }
 

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"holdout/internal/machine"
+	"holdout/internal/net/socket"
 )
 
 const (
@@ -42,7 +43,7 @@ func sizeFor(descriptors int) size {
 	return s
 }
 
-// Lobby is ready to use as it is.
+// Limiter is ready to use as it is.
 type Limiter struct {
 	mu       sync.Mutex
 	size     size
@@ -50,6 +51,8 @@ type Limiter struct {
 	admitted list.List // of connections, oldest first
 	queued   int
 	timer    *time.Timer // for when the oldest has had its time
+
+	paidUntil time.Time // the shared rate is booked until then: see input.go
 }
 
 type host struct {
@@ -69,6 +72,8 @@ type Pending struct {
 	waited     chan struct{} // closed once it has a slot, or has left
 	left       chan struct{} // closed once it has left
 	greeted    atomic.Bool   // with a TLS handshake
+	proved     atomic.Bool
+	read, paid int // bytes of its input, and those of them that the shared rate has carried
 }
 
 // HostOf tells clients apart, wherever something is shared among them.
@@ -127,6 +132,13 @@ func (p *Pending) InTurn(wait func()) (admitted bool) {
 	return p.Await()
 }
 
+// Secure starts TLS on the connection, with its input limited.
+func (p *Pending) Secure(config *tls.Config) socket.TLS {
+	secured := socket.Server(p.conn, p.Greeting(config))
+	secured.Filter(p.Input)
+	return secured
+}
+
 // Greeting is config, for this connection's handshake. It must choose by GetConfigForClient.
 func (p *Pending) Greeting(config *tls.Config) *tls.Config {
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -146,6 +158,7 @@ func (p *Pending) End() {
 
 // Leave is for when the connection has proved itself. It may be called any number of times.
 func (p *Pending) Leave() {
+	p.Prove()
 	l := p.limiter
 	l.mu.Lock()
 	defer l.mu.Unlock()

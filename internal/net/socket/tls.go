@@ -32,6 +32,9 @@ func (c TLS) NetConn() net.Conn { return c.raw.Conn }
 // goodbye to a peer that may be cut off. Use CloseWrite where the goodbye matters.
 func (c TLS) Close() error { return c.raw.Close() }
 
+// Filter puts a reader between the socket and TLS. Nothing may be reading the connection.
+func (c TLS) Filter(over func(io.Reader) io.Reader) { c.raw.in = over(c.raw.in) }
+
 // direct is safe under TLS, which makes one read and one write at a time.
 type direct struct {
 	net.Conn

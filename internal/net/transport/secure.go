@@ -65,7 +65,7 @@ func (n *Network) secureAnswer(raw net.Conn, pending *preauth.Pending) (net.Conn
 	if n.keys == nil {
 		return raw, nil
 	}
-	conn := socket.Server(raw, pending.Greeting(n.keys.Answering(tls.RequestClientCert)))
+	conn := pending.Secure(n.keys.Answering(tls.RequestClientCert))
 	err := conn.Handshake()
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
 		return raw, errCallerHasNoKeys

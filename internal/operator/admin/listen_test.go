@@ -2,7 +2,10 @@ package admin
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -80,5 +83,30 @@ func TestOnlyAnAdminsRequestsAreNotPaced(t *testing.T) {
 				t.Errorf("a thousand requests of role %s took %v, want %v", role, took, want)
 			}
 		})
+	}
+}
+
+func (c *crowdConn) Read(b []byte) (int, error) { return len(b), nil }
+
+func TestOnlyALoginMaySendWithoutLimit(t *testing.T) {
+	for role, want := range map[users.Role]int64{users.Nobody: preauth.MostBytes, users.Monitor: 2 * preauth.MostBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			by := login{role: role}
+			w := &limitedListener{Listener: new(crowd), logins: map[login]*share{by: {connections: otherConnections}}} // so it stays in the limiter
+			g := w.seat()
+			g.request(by)
+			if n, _ := io.CopyN(io.Discard, g, 2*preauth.MostBytes); n != want {
+				t.Errorf("role %s sent %d bytes, want %d", role, n, want)
+			}
+		})
+	}
+}
+
+// Such a refusal comes before the request's turn, so a connection could else have any number of them at once.
+func TestARequestFromAnotherOriginEndsItsConnection(t *testing.T) {
+	r, w := httptest.NewRequest(http.MethodPost, "https://127.0.0.1/", nil), httptest.NewRecorder()
+	r.Header.Set("Sec-Fetch-Site", "cross-site")
+	if ownOriginOnly("127.0.0.1:1", http.NotFoundHandler()).ServeHTTP(w, r); w.Code != http.StatusForbidden || w.Header().Get("Connection") != "close" {
+		t.Errorf("it got %d, with the headers %v", w.Code, w.Header())
 	}
 }
