@@ -35,7 +35,7 @@ var breaks = map[string]string{
 	"B14 D16":       "long-line-eats-command",
 	"B2 D15 D23":    "expired-hold-comes-back",
 	"D17":           "go-example-misreads-amounts",
-	"D18 D30":       "late-attempt-pays-twice recovery-revives-a-forgotten-id",
+	"D18 D30":       "late-attempt-pays-twice",
 	"D21":           "empty-gateway-refuses",
 	"D22":           "answered-past-deadline late-answer-behind-info",
 	"D25":           "large-read-sees-expired-key",

@@ -1,22 +1,25 @@
 # A recovery revives a forgotten id, and a new payment with it is taken for a repeat
 
-**This bug is open, and it gives a wrong answer.**
-
 **Who found it.** An independent model that tested [the check for reused ids](bug-resend-swallows-a-reused-id.md) on the real programs.
 
 **How it showed.** LOOKUP said that the id `rent` was forgotten, so a standing order used it again. The last voter died, and that write got UNKNOWN. After a forced recovery and `holdout resume-expiry`, its retry got the old payment's reply and moved nothing. The landlord had 100 of 200, in both runs.
 
-**Cause.** Going back revives each id that lapsed in the lost history, for as long again as that history took to forget it. Only a RESEND is checked for this, and a write without an answer is not resent.
+**Cause.** Going back revives each id that lapsed in the lost history, for as long again as that history took to forget it. Only a RESEND was checked for this, and a write without an answer is not resent.
 
-**Options.** We weighed these by reading, and built none.
+**Fix.** The check no longer asks whether a command is a RESEND. Every command that meets such an id gets the error, until the id has lapsed again. When expiry resumes, the log keeps how far the lost history's horizon can have come, in `Times.Revived`.
 
-| option | why not |
+We had held back because each client that retries would have to know the error. That was a wrong guess. An id is in doubt only if its age at the fork, plus the time from there to the resumption, reaches the retention. It is then older than `id_retention` by the clock, and the manual has clients stop retrying before that.
+
+| option | why it lost |
 |---|---|
-| Forget, when expiry resumes, every id that the lost history may have forgotten | The log cannot tell the lost history from the outage after it. An outage would use up the time in which a retry is safe, and a true retry would pay twice |
-| Give the error of a RESEND to every repeat of such an id, until it has lapsed again | This seems the right one. But each client that retries would have to know the error, and the time of the fork must outlive the pause |
+| Forget those ids when expiry resumes. Not built | The log cannot tell the lost history from the outage after it. A client that counts only writable time, as the cluster does, would pay twice |
+| Answer UNAVAILABLE or UNKNOWN, which all clients know. Not built | A true retry would go on until the id lapsed, and then pay twice |
+| Keep the fork's time after the pause, and go on comparing with it. Not built | A refusal has no posting number, so each later one would count as from before the fork. A second, short recovery would also put every id before it in doubt |
 
-**Meanwhile.** The runbook has a client look up a reused id before it retries. A client that never uses an id twice is not affected.
+**Cost.** Two fields of format 10 in each entry after a recovery. A repeat of an id from a backup that is older than `id_retention` gets the error, where it got its first reply. LOOKUP still gives that.
 
-**Test.** `TestAnIDThatALostHistoryHadForgottenStaysFree` is expected to fail.
+**What is left.** Format 9 does not keep the time of a fork across a change of leader. A recovery in that format has the old rule of the runbook, since assuming the earliest time would refuse retries that are seconds old.
 
-Index: the books | open: after a recovery, a payment that reuses an id which the lost history had forgotten is taken for a repeat
+**Tests.** `TestAnIDThatALostHistoryHadForgottenIsNotTakenForARepeat`, `TestALossOfAWholeRetentionCastsDoubtOnOpenHoldsAndOnNothingLater` and `TestAForkWithoutATimeRefusesNoPlainRetry`. `TestARESENDIsNotTakenForARepeatOfAnIDThatItsHistoryHadForgotten` had demanded the wrong answer of a plain retry, and now demands the error.
+
+Index: the books | after a recovery, a payment that reused an id which the lost history had forgotten was taken for a repeat

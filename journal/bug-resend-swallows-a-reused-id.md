@@ -7,7 +7,7 @@
 **Cause.** Going back had revived the first payment's id. The two commands are the same bytes, so the cluster cannot tell which one a client is sending. It assumed the first.
 
 **Fix.** It no longer guesses. The log keeps the time of the fork, `Times.ForkedAt`, until expiry is resumed. The lost history cannot have aged by more than the log's time has moved since.
-A RESEND that repeats an id from before the fork gets ERR if that much could have made the id lapse. The client compares LOOKUP's `time` with its own first attempt, and then leaves the write out or gives it a new id. A plain retry is answered as before.
+A RESEND that repeats an id from before the fork gets ERR if that much could have made the id lapse. The client compares LOOKUP's `time` with its own first attempt, and then leaves the write out or gives it a new id. A plain retry was answered as before, which was [the next bug](bug-recovery-revives-a-forgotten-id.md).
 
 | option | why it lost |
 |---|---|

@@ -34,6 +34,8 @@ type Times struct {
 	// They are zero once expiry is resumed, and before format.Sixth.
 	ForkedAt        Time          `json:"forked_at,omitempty"`
 	ForkedRetention time.Duration `json:"forked_retention,omitempty"`
+	// Revived is of the forks after which expiry has been resumed. It is zero before format.Sixth.
+	Revived Revived `json:"revived,omitzero"`
 	// HoldLag is how far the clock of the holds is behind Time. It never falls. See Executor.SetHoldClock.
 	HoldLag time.Duration `json:"hold_lag,omitempty"`
 	// Postings is the number of the last one, and PostingTime is the time in its cursor. Before the first they are PostingBase and zero.
@@ -84,6 +86,14 @@ func (t *Times) fields(f *codec.Fields) {
 	codec.UintField(f, 19, &t.PostingBase)
 	codec.IntField(f, 20, &t.ForkedAt)
 	codec.IntField(f, 21, &t.ForkedRetention)
+	codec.IntField(f, 22, &t.Revived.Horizon)
+	codec.UintField(f, 23, &t.Revived.AllBelow)
+}
+
+// Revived describes the ids that a lost history may have forgotten, and that going back has made known again.
+type Revived struct {
+	Horizon  Uptime `json:"horizon,omitempty"`   // the furthest that the horizon of that history can have come
+	AllBelow uint64 `json:"all_below,omitempty"` // every id whose first posting has a lower number, even that of an open hold
 }
 
 // skewFollows stands in the place of an Uptime, which is never negative.
