@@ -11,6 +11,7 @@ import math
 import sys
 from collections import Counter, defaultdict
 from datetime import datetime
+from itertools import groupby
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -24,6 +25,7 @@ CLASSES_PER_DOUBLING = 8
 WRITES, READS = 0, 1
 LATE_SECONDS = 0.3  # no write takes this long on an untroubled cluster, even from the far coast
 UNDER_WAY_SECONDS = 1  # a fault also strikes the requests that fell due this long before it
+SHARE_SECONDS = 5  # a shorter stretch would compare the gateways by when their batches came
 CURRENT_ENTRIES = 400  # a second's worth at the peak, since the machines are not sampled in the same instant
 
 
@@ -53,6 +55,22 @@ def print_requests(recordings: list[Json], begin: float, end: float) -> None:
         rate = sum(tick["Answered"] for _, tick in seen) / (end - begin)
         late, worst = sum(t["Served"] - t["Prompt"] for _, t in seen), max((t["Worst"] for _, t in seen), default=0) / 1e9
         print(f"  {kind}: {rate:.0f}/s; p50, p99 in ms: {each}; slowest {worst:.2f} s; {late} over 2 s")
+
+
+def print_starvation(recordings: list[Json], begin: float, end: float) -> None:
+    """The longest time with no answer anywhere, and the worst ratio of two gateways' writes over SHARE_SECONDS."""
+    def answered(recording: Json, lane: int) -> list[int]:
+        return [tick["Answered"] for _, tick in ticks(recording, lane, begin, end)]
+
+    silences = []
+    for lane in WRITES, READS:
+        totals = map(sum, zip(*(answered(r, lane) for r in recordings)))
+        silences.append(TICK_SECONDS * max((len(list(run)) for total, run in groupby(totals) if total == 0), default=0))
+    width = round(SHARE_SECONDS / TICK_SECONDS)
+    writes = [answered(r, WRITES) for r in recordings]
+    windows = ([sum(counts[n:n + width]) for counts in writes] for n in range(min(map(len, writes)) - width))
+    poorest = min((min(window) / max(window) for window in windows if max(window)), default=math.nan)
+    print(f"  nothing answered: writes {silences[WRITES]:.2f} s, reads {silences[READS]:.2f} s; poorest gateway's share of the richest's {poorest:.2f}")
 
 
 def print_finishes(what: str, seconds: dict[str, float]) -> None:
@@ -131,6 +149,7 @@ def main(marks_file: Path, files: list[Path]) -> None:
         begin, end = float(begin_text), float(end_text)
         print(f"\n{title}, for {end - begin:.0f} s")
         print_requests(recordings, begin, end)
+        print_starvation(recordings, begin, end)
         print_finishes("gateways on time", {f"{r['entries'][0]} {r['share']['number']}": on_time_after(r, begin, end) for r in recordings})
         intervals = [pair for samples in machines for pair in zip(samples, samples[1:]) if begin <= pair[0]["time"] < end - 1]
         print_returns(intervals, begin)
