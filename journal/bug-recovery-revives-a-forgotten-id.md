@@ -16,9 +16,9 @@ We had held back because each client that retries would have to know the error. 
 | Answer UNAVAILABLE or UNKNOWN, which all clients know. Not built | A true retry would go on until the id lapsed, and then pay twice |
 | Keep the fork's time after the pause, and go on comparing with it. Not built | A refusal has no posting number, so each later one would count as from before the fork. A second, short recovery would also put every id before it in doubt |
 
-**Cost.** Two fields of format 10 in each entry after a recovery. A repeat of an id from a backup that is older than `id_retention` gets the error, where it got its first reply. LOOKUP still gives that.
+**Cost.** Up to two fields of format 10 in each entry after a recovery. A repeat of an id from a backup that is older than `id_retention` gets the error, where it got its first reply. LOOKUP still gives that.
 
-**What is left.** Format 9 does not keep the time of a fork across a change of leader. A recovery in that format has the old rule of the runbook, since assuming the earliest time would refuse retries that are seconds old.
+**What is left.** **Going back to a moment before format 10 still has the bug,** and the runbook's lookup is the only guard. Format 9 does not keep the time of a recovery across a change of leader, and assuming the earliest time would refuse retries that are seconds old. Our first version did check restores of older backups. But those must answer as their releases did, and one that is older than its retention would refuse every repeat.
 
 **Tests.** `TestAnIDThatALostHistoryHadForgottenIsNotTakenForARepeat`, `TestALossOfAWholeRetentionCastsDoubtOnOpenHoldsAndOnNothingLater` and `TestAForkWithoutATimeRefusesNoPlainRetry`. `TestARESENDIsNotTakenForARepeatOfAnIDThatItsHistoryHadForgotten` had demanded the wrong answer of a plain retry, and now demands the error.
 

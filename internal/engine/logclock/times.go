@@ -34,6 +34,8 @@ type Times struct {
 	// They are zero once expiry is resumed, and before format.Sixth.
 	ForkedAt        Time          `json:"forked_at,omitempty"`
 	ForkedRetention time.Duration `json:"forked_retention,omitempty"`
+	// ForkIsOld means that this fork is from a state of an earlier format than format.Sixth.
+	ForkIsOld bool `json:"fork_is_old,omitempty"`
 	// Revived is of the forks after which expiry has been resumed. It is zero before format.Sixth.
 	Revived Revived `json:"revived,omitzero"`
 	// HoldLag is how far the clock of the holds is behind Time. It never falls. See Executor.SetHoldClock.
@@ -88,6 +90,7 @@ func (t *Times) fields(f *codec.Fields) {
 	codec.IntField(f, 21, &t.ForkedRetention)
 	codec.IntField(f, 22, &t.Revived.Horizon)
 	codec.UintField(f, 23, &t.Revived.AllBelow)
+	codec.BoolField(f, 24, &t.ForkIsOld)
 }
 
 // Revived describes the ids that a lost history may have forgotten, and that going back has made known again.
