@@ -16,10 +16,12 @@ We had held back because each client that retries would have to know the error. 
 | Answer UNAVAILABLE or UNKNOWN, which all clients know. Not built | A true retry would go on until the id lapsed, and then pay twice |
 | Keep the fork's time after the pause, and go on comparing with it. Not built | A refusal has no posting number, so each later one would count as from before the fork. A second, short recovery would also put every id before it in doubt |
 
-**Cost.** Up to two fields of format 10 in each entry after a recovery. A repeat of an id from a backup that is older than `id_retention` gets the error, where it got its first reply. LOOKUP still gives that.
+**Cost.** Up to two fields of format 10 in each entry after a recovery. A retry that is older than `id_retention` by the clock can get the error, where it got its first reply. LOOKUP still gives that.
 
-**What is left.** **Going back to a moment before format 10 still has the bug,** and the runbook's lookup is the only guard. Format 9 does not keep the time of a recovery across a change of leader, and assuming the earliest time would refuse retries that are seconds old. Our first version did check restores of older backups. But those must answer as their releases did, and one that is older than its retention would refuse every repeat.
+**What failed.** The first version doubted every id of a backup that is older than its retention. That breaks a promise: ids do not age in a backup, so a retry after a late restore gets its first reply. The second version spared only backups of earlier formats, and still broke it for new ones.
 
-**Tests.** `TestAnIDThatALostHistoryHadForgottenIsNotTakenForARepeat`, `TestALossOfAWholeRetentionCastsDoubtOnOpenHoldsAndOnNothingLater` and `TestAForkWithoutATimeRefusesNoPlainRetry`. `TestARESENDIsNotTakenForARepeatOfAnIDThatItsHistoryHadForgotten` had demanded the wrong answer of a plain retry, and now demands the error.
+**What is left.** So only a RESEND is checked after such a restore, and the runbook's lookup is the guard for the rest. A cluster that died at its backup, and one that ran on for a whole retention without another, leave the same files. A recovery in format 9 is treated alike, since that format does not keep the time of a fork across a change of leader.
+
+**Tests.** `TestAnIDThatALostHistoryHadForgottenIsNotTakenForARepeat`, `TestALossOfAWholeRetentionCastsDoubtOnOpenHoldsAndOnNothingLater`, `TestAForkWithoutATimeRefusesNoPlainRetry` and `TestABackupThatIsOlderThanTheRetentionAnswersRepeats`. `TestARESENDIsNotTakenForARepeatOfAnIDThatItsHistoryHadForgotten` had demanded the wrong answer of a plain retry, and now demands the error.
 
 Index: the books | after a recovery, a payment that reused an id which the lost history had forgotten was taken for a repeat

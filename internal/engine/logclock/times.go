@@ -34,8 +34,8 @@ type Times struct {
 	// They are zero once expiry is resumed, and before format.Sixth.
 	ForkedAt        Time          `json:"forked_at,omitempty"`
 	ForkedRetention time.Duration `json:"forked_retention,omitempty"`
-	// ForkIsOld means that this fork is from a state of an earlier format than format.Sixth.
-	ForkIsOld bool `json:"fork_is_old,omitempty"`
+	// ForkMayBeLate means that the time since ForkedAt may have passed with no history at all: in a backup, or because ForkedAt is unknown.
+	ForkMayBeLate bool `json:"fork_may_be_late,omitempty"`
 	// Revived is of the forks after which expiry has been resumed. It is zero before format.Sixth.
 	Revived Revived `json:"revived,omitzero"`
 	// HoldLag is how far the clock of the holds is behind Time. It never falls. See Executor.SetHoldClock.
@@ -90,7 +90,7 @@ func (t *Times) fields(f *codec.Fields) {
 	codec.IntField(f, 21, &t.ForkedRetention)
 	codec.IntField(f, 22, &t.Revived.Horizon)
 	codec.UintField(f, 23, &t.Revived.AllBelow)
-	codec.BoolField(f, 24, &t.ForkIsOld)
+	codec.BoolField(f, 24, &t.ForkMayBeLate)
 }
 
 // Revived describes the ids that a lost history may have forgotten, and that going back has made known again.
@@ -158,7 +158,7 @@ func (t Times) JoinedWith(earlier Times) Times {
 
 // Restored gives the times at which a new cluster starts from a backup that has these.
 func (t Times) Restored() Times {
-	t.ExpiryPaused, t.Era = true, 0
+	t.ExpiryPaused, t.ForkMayBeLate, t.Era = true, true, 0
 	t.ForkedAt, t.ForkedRetention = cmp.Or(t.ForkedAt, t.Time), cmp.Or(t.ForkedRetention, t.IDRetention)
 	t.FirstFork, t.LastFork = ForksAfter(t.FirstFork, t.Postings)
 	return t

@@ -175,7 +175,6 @@ func writeCluster(t *testing.T) []byte {
 	d := demotest.New(t)
 	settings := cluster.DefaultSettings()
 	settings.LogBytes, settings.StoreMemoryBytes = 16<<20, 64<<20 // for small files, but a log that outlasts a slow start
-	settings.IDRetention = 50 * 365 * 24 * time.Hour              // a restore doubts the ids that are older than this by the clock
 	first, err := demo.Start(demo.Options{Dir: d.Dir, BasePort: d.BasePort, Stores: 1, Binary: demotest.Binary(t), Settings: &settings})
 	if err != nil {
 		t.Fatal(err)
