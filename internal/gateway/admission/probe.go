@@ -35,7 +35,9 @@ func (p *probe) affects(sentAt time.Duration) bool {
 func (w *Window) Probe(logTime, now time.Duration) {
 	p, number := &w.probe, logTime/probeEvery
 	w.dips.tick(now)
-	if w.probes, w.yields = true, false; w.underWay == 0 && w.fullAt != now {
+	// The answers after a stall show its length, and a probe would take that for a queue which it had removed.
+	idle, stalled := w.underWay == 0 && w.fullAt != now, now-w.movedAt > w.RoundTrip()+mostInherent
+	if w.probes, w.yields = true, false; idle || stalled {
 		p.limit, w.promptAt = 0, now
 	} else if w.Still(now) && w.smoothed < w.Horizon() { // an outage is no reason to hold back its backlog
 		w.promptAt = now
@@ -61,7 +63,7 @@ func (w *Window) followProbe(sentAt, now time.Duration) {
 		before := w.Horizon()
 		w.inherent = min(latency, w.RoundTrip()+mostInherent)
 		if p.limit, p.growsAt, p.inVain = 0, now, latency > p.from*7/8; !p.inVain { // the queue is about to fill again
-			p.growsAt += p.from
+			p.growsAt += min(p.from, w.RoundTrip()+mostInherent)
 			w.inherent = min(w.inherent, before*3/4) // some of it may be left, and must not raise the horizon
 			needed := max(1.5*p.used*float64(w.Horizon())/float64(p.from), w.fairSize())
 			w.size = max(min(w.size, needed), w.least) // it may have had much room to spare

@@ -121,3 +121,20 @@ func TestReadsMakeWayForWritesInAQueueThatTheyShare(t *testing.T) {
 		}
 	}
 }
+
+// The stall may begin at any moment of a probe, whose first answers then show a latency as long as the stall.
+func TestAWindowCarriesItsBacklogSoonAfterAStallHoweverLongThatWas(t *testing.T) {
+	for _, stall := range []time.Duration{2 * time.Second, 5 * time.Second, 27 * time.Second} {
+		for phase := time.Duration(0); phase < 2*time.Second; phase += 100 * time.Millisecond {
+			l, s := &link{capacity: 20, floor: 45 * time.Millisecond}, newSource(Writes, 40)
+			l.run(4*time.Second+phase, s)
+			l.capacity = 0
+			l.run(stall, s)
+			l.capacity = 100
+			l.run(time.Second, s)
+			if l.run(time.Second, s); s.answered < 1000*s.rate {
+				t.Errorf("in the second second after a stall of %v, in phase %v, %d of %d are answered", stall, phase, s.answered, 1000*s.rate)
+			}
+		}
+	}
+}
