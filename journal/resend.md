@@ -1,6 +1,6 @@
 # A write that is sent again says so
 
-Index: Resending | RESEND replaces the waitlist, which guessed the original order of lost writes
+Index: the books | RESEND replaces the waitlist, which guessed the original order of lost writes
 
 ## The problem
 

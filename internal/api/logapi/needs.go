@@ -12,6 +12,9 @@ import (
 // ErrNoOtherRoom means that other voting sites have the partitions, but could not take writes to them.
 var ErrNoOtherRoom = errors.New("grow their disks, free some space, or add stores first")
 
+// errNoOtherPace means that they could take them only as fast as a disk that has fallen behind.
+var errNoOtherPace = errors.New("mend their disks, and wait until they have caught up")
+
 // InService is what could serve or vote now. Whatever stops a process on purpose first asks it whether the cluster
 // needs that one, and status and Sentinel ask it what is spare.
 type InService struct {
@@ -162,23 +165,26 @@ func (s InService) NeedsStoresAt(site string) error {
 }
 
 // NeedsRoomAt is for a site that is to be drained or retired. The voting core would keep
-// such a site until the others have room, so the operator is told at once.
+// such a site until the others have room, so the operator is told at once. It knows nothing of stores that are passed over.
 func (s InService) NeedsRoomAt(site string) error {
-	if err := s.needsCopies(s.Cluster.ProcessesAt(site)); errors.Is(err, ErrNoOtherRoom) {
+	if err := s.needsCopies(s.Cluster.ProcessesAt(site)); errors.Is(err, ErrNoOtherRoom) || errors.Is(err, errNoOtherPace) {
 		return err
 	}
 	return nil
 }
 
-// needsCopies says whether the voting sites would lack a partition without these processes, or lose their only room for it.
+// needsCopies says whether the voting sites would lack a partition without these processes, or lose the only copy that can take its writes.
 func (s InService) needsCopies(stopped []cluster.Process) error {
-	var kept, roomKept, roomLost, full cluster.PartitionSet
+	var kept, roomKept, roomLost, full, behind cluster.PartitionSet
 	for store := range s.Copies {
 		if !slices.Contains(stopped, store) && slices.Contains(s.Leader.Voters, store.Place()) {
 			served, writable := s.spareAt(store)
 			kept, roomKept = kept.Union(served), roomKept.Union(writable)
 			if s.Leader.Store(store).ShortOfSpace {
 				full = full.Union(s.Copies[store])
+			}
+			if s.Leader.Store(store).PassedOver {
+				behind = behind.Union(s.Copies[store])
 			}
 		}
 	}
@@ -189,6 +195,9 @@ func (s InService) needsCopies(stopped []cluster.Process) error {
 	}
 	if cramped := roomLost.Intersect(full).Without(roomKept).Len(); cramped > 0 {
 		return fmt.Errorf("writes would stop: the voting sites' other copies of %d partitions are on stores that are nearly full; %w", cramped, ErrNoOtherRoom)
+	}
+	if slowed := roomLost.Intersect(behind).Without(roomKept).Len(); slowed > 0 {
+		return fmt.Errorf("writes would stop: the voting sites' other copies of %d partitions are on stores whose redo logs are behind; %w", slowed, errNoOtherPace)
 	}
 	if missing := cluster.AllPartitions().Without(kept).Len(); missing > 0 {
 		return fmt.Errorf("writes would stop: no other store of a voting site has a current copy of %d partitions", missing)

@@ -50,4 +50,8 @@ func TestAStoreThatIsPassedOverIsNoSpare(t *testing.T) {
 	if err := in.Needs("ash/store-0", MakingWay); err != nil {
 		t.Errorf("the slow store cannot be stopped for its repair: %v", err)
 	}
+	lead.Sites["chi"] = SiteStatus{Stores: map[cluster.Process]StoreStatus{"chi/store-0": {InTouch: true}}}
+	if stop, drain := in.Needs("chi/store-0", MakingWay), in.NeedsRoomAt("chi"); stop == nil || drain == nil {
+		t.Errorf("a stop of the store that keeps up gives %v, and a drain of its site %v", stop, drain)
+	}
 }

@@ -17,19 +17,27 @@ import (
 // which has them all, would stop counting too.
 
 // Logged is how far the voters' stores could be recovered without any log. Each partition counts at the best of them
-// that serves it. It is zero if writes need not wait for that.
+// that serves it, or else at the best that has just fallen silent: the leader goes on from its memory while that one is alive,
+// and silence brings nothing onto a disk. It is zero if writes need not wait for that.
 func (t *Table) Logged(now voting.Time, votes func(site string) bool) (least wire.Logged) {
-	stores := slices.DeleteFunc(serving(now, t.all), func(s *store) bool { return !votes(s.name.Place()) })
 	missing := cluster.AllPartitions()
-	for _, s := range stores {
-		if s.report.Logged == (wire.Logged{}) {
-			missing = missing.Without(s.report.Serves)
+	for _, inTouch := range []bool{true, false} {
+		var stores []*store
+		for _, s := range t.all {
+			switch {
+			case !s.alive(now) || !s.report.Serving || s.inTouch(now) != inTouch || !votes(s.name.Place()):
+			case s.report.Logged == (wire.Logged{}):
+				missing = missing.Without(s.report.Serves)
+			default:
+				stores = append(stores, s)
+			}
 		}
-	}
-	slices.SortFunc(stores, func(a, b *store) int { return cmp.Compare(b.report.Logged.Time, a.report.Logged.Time) })
-	for _, s := range stores {
-		if missing.Intersect(s.report.Serves).Len() > 0 {
-			least, missing = s.report.Logged, missing.Without(s.report.Serves)
+		slices.SortFunc(stores, func(a, b *store) int { return cmp.Compare(b.report.Logged.Time, a.report.Logged.Time) })
+		for _, s := range stores {
+			if missing.Intersect(s.report.Serves).Len() > 0 && (least == wire.Logged{} || s.report.Logged.Time <= least.Time) {
+				least = s.report.Logged
+			}
+			missing = missing.Without(s.report.Serves)
 		}
 	}
 	return least

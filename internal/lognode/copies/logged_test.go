@@ -78,3 +78,16 @@ func TestNoStoreThatCountsLacksOverThreeSecondsOfWritesThatWentOn(t *testing.T) 
 		}
 	}
 }
+
+func TestAnOwnStoreThatMissesItsReportsStillHoldsWritesBack(t *testing.T) {
+	hung, sound := at(1000), at(1000)
+	hung.Logged, sound.Logged = wire.Logged{Time: 100, Writes: 100}, wire.Logged{Time: 900, Writes: 900}
+	for _, silence := range []time.Duration{0, localSilence + 1, remoteSilence} {
+		table := newTable()
+		table.Observe(0, "chi/store-0", holding(table, "chi/store-0", hung))
+		table.Observe(silence, "chi/store-1", holding(table, "chi/store-1", sound))
+		if got := table.Logged(silence, func(site string) bool { return site == "chi" }); got != hung.Logged {
+			t.Errorf("after %v of silence, writes wait for %+v", silence, got)
+		}
+	}
+}

@@ -320,3 +320,30 @@ func TestAPruneSaysWhyTheOldestSnapshotStays(t *testing.T) {
 	w.advance(1)
 	expectWhy(0, 1, "it is the newest")
 }
+
+// The second recovery goes back to the history that the first gave up, so the snapshot between them only seems old.
+func TestASnapshotOfAnAbandonedRecoveryReplacesNothing(t *testing.T) {
+	w, stale := newFork(t)
+	w.archive(1)
+	w.snapshot(DraftOptions{})
+	w.advance(40)
+	stale.Elect(logpos.FirstEra * logpos.EraTerms)
+	stale.churn(1)
+	stale.archive(stale.Last().Index - 1)
+	stale.snapshot(DraftOptions{})
+	stale.advance(1)
+	w.run("OPEN kept 1")
+	wanted := w.Last()
+	w.archive(w.archived)
+	w.Elect((logpos.FirstEra + 1) * logpos.EraTerms)
+	w.advance(1)
+	w.snapshot(DraftOptions{})
+	w.prune(PruneOptions{Now: w.now, Keep: 5 * time.Second})
+	w.expectRestore(wanted.LastPosting().String(), wanted.Index)
+
+	w.advance(20)
+	w.snapshot(DraftOptions{})
+	if pruned := w.prune(PruneOptions{Now: w.now, Keep: 5 * time.Second}); pruned.Snapshots == 0 {
+		t.Errorf("once the last recovery is old, it gives %+v", pruned)
+	}
+}
