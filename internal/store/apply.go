@@ -151,6 +151,9 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	}
 	checkpoint.Of(d).SetIndispensable(m.FewVoters)
 	d.KeepReplayShort(m.FewVoters)
+	if goOn {
+		d.NoteCommon(m.Common)
+	}
 	return d.Applied().Index > before
 }
 

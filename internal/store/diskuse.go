@@ -58,8 +58,12 @@ func (s *Server) reclaim(ctx context.Context) {
 
 var errDiskFull = errors.New("its disk is full, and so is its memory; it goes on when there is room")
 
-// checksumScanBytesPerSecond gets through 200 GB in seven hours.
-const checksumScanBytesPerSecond = 8 << 20
+const (
+	// checksumScanBytesPerSecond gets through 200 GB in seven hours.
+	checksumScanBytesPerSecond = 8 << 20
+	// checksumScanRestPerWork leaves nine tenths of a disk that is too slow for that to the writes.
+	checksumScanRestPerWork = 9
+)
 
 // scanChecksums checks every table, and every file of ids, against its checksums, slowly and for ever. Away from
 // the leader's site nobody reads a store, so its damage would otherwise come to
@@ -70,8 +74,11 @@ func (s *Server) scanChecksums(ctx context.Context) {
 		if err != nil {
 			continue
 		}
+		rested := time.Now()
 		pace := func(bytes int) bool {
-			return clock.Sleep(ctx, time.Duration(bytes)*(time.Second/checksumScanBytesPerSecond))
+			defer func() { rested = time.Now() }()
+			byWork := min(checksumScanRestPerWork*time.Since(rested), s.Tuning.ChecksumScanRest)
+			return clock.Sleep(ctx, max(time.Duration(bytes)*(time.Second/checksumScanBytesPerSecond), byWork))
 		}
 		d.VerifyAll(pace)
 	}

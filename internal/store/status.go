@@ -110,6 +110,7 @@ func (s *Server) report() *wire.Report {
 		if s.layout.Current().Format >= format.Sixth && !report.ShortOfSpace() {
 			logged := checkpoint.Of(d).Logged()
 			report.Logged = wire.Logged{Time: max(logged.Time, 1), Writes: logged.Writes}
+			report.WriteGap = d.WriteGap()
 		}
 		report.Cold = report.Serves.Without(d.WarmPartitions()).Len() > 0
 	}

@@ -316,6 +316,8 @@ type Apply struct {
 	WritesLate bool
 	// NoLostLog tells a store that is still before the era that no forced recovery has left a log aside at its site. Since format.Sixth.
 	NoLostLog bool
+	// Common is an index that all stores of the site have applied, so none would have to go back before it. Since format.Sixth.
+	Common logpos.Index
 }
 
 func (m *Apply) fields(f *codec.Fields) {
@@ -326,6 +328,7 @@ func (m *Apply) fields(f *codec.Fields) {
 	codec.UintField(f, 5, &m.TrueBase)
 	codec.BoolField(f, 6, &m.WritesLate)
 	codec.BoolField(f, 7, &m.NoLostLog)
+	codec.UintField(f, 8, &m.Common)
 }
 
 // Applied is one log entry as a store sees it.
@@ -373,6 +376,8 @@ type Report struct {
 	Starvation              uint8         // see process.Config. Since format.Fifth
 
 	Logged Logged // zero if writes must not wait for it. Since format.Sixth
+	// WriteGap is the time that its disk needs for each of the log's writes, or zero. Since format.Sixth.
+	WriteGap time.Duration
 }
 
 // CrashLossBound is the longest time whose writes a forced recovery loses, if the last voter's stores crash and its log is lost.
@@ -397,6 +402,7 @@ func (m *Report) fields(f *codec.Fields) {
 	codec.UintField(f, 7, &m.Starvation)
 	codec.IntField(f, 8, &m.Logged.Time)
 	codec.UintField(f, 9, &m.Logged.Writes)
+	codec.IntField(f, 10, &m.WriteGap)
 }
 
 // Headroom is the room that the store needs for what is on its way to its disk, and to compact.

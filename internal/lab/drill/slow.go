@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/disks"
+	"holdout/internal/lab/load"
 	"holdout/internal/lab/oracle"
 	"holdout/internal/lab/topology"
 )
@@ -62,6 +63,7 @@ func slowParts() Drill {
 	add("everywhere", "every disk is slow at once, so that nothing should move", slowEverywhere)
 	add("log-bytes", cappedLog.about+", at the leader and then at a follower", slowInTurn(5, cappedLog))
 	add("on-and-off", "the disk of the first leader's log is slow for 3 s in every 6", slowOnAndOff)
+	d.Variants = append(d.Variants, cappedStoreVariants()...)
 	return d
 }
 
@@ -200,4 +202,82 @@ func slowOnAndOff(s *Stage) {
 	s.MustServe(what, s.Since(from))
 	s.AimChanges(what, s.Since(from), 2, 1)
 	s.aimUsual(what, usual, s.Since(from))
+}
+
+const (
+	// leastCappedWrites is the rate at which a quarter of a store's need is still a few of its pieces of 512 KiB a second.
+	leastCappedWrites = 25_000
+	// storeBytesPerWrite is what the load makes the busier of two stores write, as measured at the peak.
+	storeBytesPerWrite = 170
+	// operationBytes is about what a store moves in one operation of a capped disk.
+	operationBytes = 128 << 10
+	// longestSilence is how long slow stores may leave all writes, or all reads, without an answer.
+	longestSilence = time.Second
+)
+
+// cappedStoreVariants are the cases in which no sound store can stand in.
+func cappedStoreVariants() (variants []Variant) {
+	bytes := func(rate int64) disks.Caps { return disks.Caps{BytesPerSecond: rate} }
+	operations := func(rate int64) disks.Caps { return disks.Caps{OperationsPerSecond: rate / operationBytes * 2} }
+	for _, v := range []Variant{
+		{Name: "store-bytes", About: "the disks of all stores carry a quarter of the bytes that they need", Schedule: capStores(5, bytes)},
+		{Name: "store-operations", About: "the same with too few operations a second", Schedule: capStores(5, operations)},
+		{Name: "last-store-bytes", About: "the stores of the last site get a quarter of their bytes", Schedule: capStores(1, bytes), Tested: true},
+		{Name: "last-store-operations", About: "the same with too few operations a second", Schedule: capStores(1, operations)},
+	} {
+		v.FaultyDisks, v.OnlySyncs = true, true
+		v.Load = func(o *load.Options) {
+			if o.Pipeline = true; o.WriteRate < leastCappedWrites { // the pace raises both, and the reads would take most of the cores
+				o.ReadRate = o.WriteRate / 4
+			}
+		}
+		variants = append(variants, v)
+	}
+	return variants
+}
+
+func capStores(sites int, capsFor func(bytesPerSecond int64) disks.Caps) func(*Stage) {
+	return func(s *Stage) {
+		s.ShrinkTo(sites)
+		var stores []cluster.Process
+		for _, site := range s.AwaitWritable().Voters {
+			stores = append(stores, s.Demo.Cluster().Stores(site)...)
+		}
+		writes := max(s.options.Load.WriteRate, leastCappedWrites)
+		s.setPace(writes / s.options.Load.WriteRate)
+		s.Wait(s.Pick(10*time.Second, 2*time.Second))
+		caps := capsFor(int64(writes * storeBytesPerWrite / 4))
+		cure := s.capDisks(caps, stores...)
+		span := s.Wait(s.Pick(40*time.Second, 12*time.Second))
+		cure()
+		s.setPace(1)
+		what := "the stores are " + caps.String()
+		s.MustServe(what, span)
+		s.AimChanges(what, span, 0, 0)
+		s.expectSteadyAnswers(what+": writes", span, (*oracle.Timeline).Writes)
+		s.expectSteadyAnswers(what+": reads", span, (*oracle.Timeline).Reads)
+	}
+}
+
+// expectSteadyAnswers aims at no silence of over longestSilence. A busy machine can cause one, so it fails
+// the drill only if such silences take a third of the span. Without pacing they take half or more.
+func (s *Stage) expectSteadyAnswers(what string, span oracle.Span, figures func(*oracle.Timeline, oracle.Span, ...string) oracle.Figures) {
+	s.Aim(func(r *Result) Aim {
+		var silence, longest, inLongOnes time.Duration
+		for at := span.From.Truncate(oracle.Tick); at < span.To; at += oracle.Tick {
+			if figures(r.Timeline, oracle.Span{From: at, To: at + oracle.Tick}).Answered > 0 {
+				silence = 0
+				continue
+			}
+			if silence += oracle.Tick; silence > longestSilence+oracle.Tick {
+				inLongOnes += oracle.Tick
+			} else if silence > longestSilence {
+				inLongOnes += silence
+			}
+			longest = max(longest, silence)
+		}
+		s.Expect(inLongOnes < (span.To-span.From)/3, "%s went unanswered for %v of %v", what, inLongOnes, span.To-span.From)
+		measured := fmt.Sprintf("%s, at %.0f a second", seconds(longest), float64(figures(r.Timeline, span).Answered)/(span.To-span.From).Seconds())
+		return Aim{what + ": longest time without an answer", "≤ " + seconds(longestSilence), measured, longest <= longestSilence}
+	})
 }

@@ -108,6 +108,9 @@ func (s *Feeder) runFeed(ctx context.Context, store cluster.Process) error {
 			apply.FewVoters = progress.Voters < redundantVoters
 			apply.WritesLate = layout.Format >= format.Fifth && s.World.WritesAreLate(now)
 			apply.NoLostLog = layout.Format >= format.Sixth && s.NoLostLog && f.report.Applied.Term.Era() < layout.Era.Number
+			if layout.Format >= format.Sixth {
+				apply.Common = s.Stores.AppliedByOwn()
+			}
 			apply.Unwanted = s.World.Unwanted()
 			s.World.Send(store, transport.Bulk, apply)
 			if len(apply.Entries) > 0 && f.sent.Index < progress.Released {

@@ -170,7 +170,8 @@ func (s *Stores) Refresh(base, released logpos.Index, voters quorum.HostSet) (ow
 	s.table.Tick(now)
 	s.table.SetReleased(now, released)
 	routes := s.table.Routes(now, s.routes.Load())
-	routes.Logged = s.table.Logged(now, func(site string) bool { return voters.Has(s.followed.HostOf(site)) })
+	votes := func(site string) bool { return voters.Has(s.followed.HostOf(site)) }
+	routes.Logged, routes.WriteGap = s.table.Logged(now, votes), s.table.WriteGap(now, votes)
 	if s.routes.Store(routes); routes.Uncovered.Len() == 0 {
 		s.covered.Store(true)
 	}
@@ -223,6 +224,12 @@ func (s *Stores) Downtime() map[cluster.Process]time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.table.Downtime()
+}
+
+func (s *Stores) AppliedByOwn() logpos.Index {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.table.AppliedByOwn()
 }
 
 func (s *Stores) Furthest() wire.Report {

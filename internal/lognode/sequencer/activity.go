@@ -11,7 +11,7 @@ const (
 	Idle                            // no command is waiting
 	AwaitingLog                     // the log takes no entry, or no commands
 	AwaitingRelease                 // too much has been proposed and is not released
-	AwaitingStores                  // the stores that serve have not applied, or not logged, what was proposed long ago
+	AwaitingStores                  // the stores that serve have not applied, or not logged, what was proposed long ago, or they ask for a lower rate
 	AwaitingTables                  // the log's own tables in memory are behind
 	AwaitingLinks                   // a voter's link is full
 	AwaitingRecords                 // a store has yet to answer a fetch
@@ -33,7 +33,7 @@ func (s *Sequencer) Waiting() Activity {
 		return AwaitingLog
 	case s.tooMuchUnreleased():
 		return AwaitingRelease
-	case s.storesLag() || s.redoLogsLag():
+	case s.storesLag() || s.redoLogsLag() || s.outrunsStores():
 		return AwaitingStores
 	case s.awaitedResident:
 		return AwaitingTables

@@ -48,6 +48,7 @@ type rig struct {
 	holdLag, holdMargin time.Duration
 	moment              func() logtime.Moment // or nil, if all is proven
 	logged              wire.Logged
+	writeGap            time.Duration
 
 	unleased, refusing, frozen bool
 	congested, gathering       bool
@@ -149,7 +150,7 @@ func (r *rig) conditions() Conditions {
 		}
 	}
 	routes := r.table.Routes(r.now, nil)
-	routes.Logged = r.logged
+	routes.Logged, routes.WriteGap = r.logged, r.writeGap
 	var moment logtime.Moment
 	if r.moment != nil {
 		moment = r.moment()

@@ -13,6 +13,7 @@ import (
 	"holdout/internal/storage/datadir"
 	"holdout/internal/store/db"
 	"holdout/internal/store/mvcc"
+	"holdout/internal/store/pace"
 )
 
 // Writing the redo log never waits for a sync. What the kernel has been given outlives the process, so a store
@@ -108,7 +109,7 @@ func (s *Set) beginRedoFile(empty extent) error {
 	if err := s.makeDir(); err != nil {
 		return err
 	}
-	file, err := s.files.Create(s.Path(redoFileName(empty.after.Index)), vfs.WriteCategoryUnspecified)
+	file, err := s.files.Create(s.Path(redoFileName(empty.after.Index)), pace.Urgent)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@
 //
 //	opening and closing     db, inspect
 //	a write                 writer, redolog, writeback, datasets, accountfiles, batch, flush, replay, lineage
+//	the pace of writes      writegap, redospeed
 //	a read                  direct, view, disk, read, cached, holds, prefetch, scan
 //	special reads           accounts, postings, holdindex, holdpages, preload
 //	saved sums              sums, idsums

@@ -60,6 +60,9 @@ func (d *DB) TakeFreedSpace() bool { return d.deleted.Swap(false) }
 // It reports false if some of them are on their way there already.
 func (d *DB) KeepInMemoryAfter(i logpos.Index) bool { return d.buffer.KeepAt(i) }
 
+// NoteCommon says up to which index all stores of the site have applied the log. The redo log takes those entries without delay.
+func (d *DB) NoteCommon(i logpos.Index) { d.buffer.SetCommon(i) }
+
 // WriteOnlyThrough keeps the entries after an index off the disk, even if the store must then stop following the log. Zero ends that.
 func (d *DB) WriteOnlyThrough(i logpos.Index) { d.buffer.SetBarrier(i) }
 

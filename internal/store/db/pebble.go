@@ -91,7 +91,7 @@ func (d *DB) pace(ctx context.Context, e *wire.Applied) {
 		d.unpacedBytes += float64(e.Effects[i].Size())
 	}
 	for d.closing.Err() == nil && d.Quarantined() == nil {
-		rate := pacedBytesPerSecond * math.Exp2(float64(lsm.PaceAtRuns-d.runs())/runsPerHalving)
+		rate := min(d.runsAllow(), pacedBytesPerSecond)
 		rest := min(time.Duration(d.unpacedBytes/rate*float64(time.Second)), maxRest)
 		if rest < time.Millisecond || !clock.Sleep(ctx, rest) {
 			return

@@ -48,7 +48,14 @@ func (d *DB) logSegments(ctx context.Context) {
 			return
 		}
 		if d.appended > d.logged.Load() {
-			if d.Check(d.syncAppended(ticker.C, appendDue)) != nil {
+			syncBegan := d.bufferTime()
+			meanwhile := func() error { // an append can block on a slow disk, and would delay the news of a sync that is about to end
+				if d.bufferTime()-syncBegan < d.Tuning.KeepVersions/2 {
+					return nil
+				}
+				return appendDue()
+			}
+			if d.Check(d.syncAppended(ticker.C, meanwhile)) != nil {
 				return
 			}
 			lastSync = d.bufferTime() - began
@@ -71,6 +78,7 @@ func (d *DB) appendDue(now, trail time.Duration, everything bool) error {
 	var due []*mvcc.Segment
 	for seg := d.buffer.Seal(now, trail, everything); seg != nil; seg = d.buffer.Seal(now, trail, everything) {
 		due = append(due, seg)
+		d.redoSpeed.add(d.bufferTime(), seg.UsedBytes())
 	}
 	if len(due) == 0 {
 		return nil
@@ -86,13 +94,14 @@ func (d *DB) appendDue(now, trail time.Duration, everything bool) error {
 
 // syncAppended takes the arguments of RedoLog.Sync.
 func (d *DB) syncAppended(ticks <-chan time.Time, meanwhile func() error) error {
-	through := d.appended
+	through, bytes := d.appended, d.redoSpeed.unsynced()
 	if d.redo != nil {
 		if err := d.redo.Sync(ticks, meanwhile); err != nil {
 			return err
 		}
 	}
 	d.logged.Store(through)
+	d.redoSpeed.synced(d.bufferTime(), bytes)
 	Signal(d.segmentLogged)
 	return nil
 }

@@ -48,7 +48,8 @@ type Buffer struct {
 	kept atomic.Uint64
 	// barrier, unless zero, is an index that sealedThrough does not pass even if the buffer is full. KeepAt overrules it.
 	barrier     atomic.Uint64
-	agingPaused atomic.Bool // no segment retires for its age
+	common      atomic.Uint64 // see SetCommon
+	agingPaused atomic.Bool   // no segment retires for its age
 }
 
 // Options are the fixed settings of a buffer.
@@ -71,6 +72,9 @@ func (buf *Buffer) PauseAging(paused bool) { buf.agingPaused.Store(paused) }
 
 // SetBarrier keeps the entries after an index from being sealed, or ends that if it is zero. Release does not undo it.
 func (buf *Buffer) SetBarrier(i logpos.Index) { buf.barrier.Store(uint64(i)) }
+
+// SetCommon says that KeepAt will be given no lower index than this.
+func (buf *Buffer) SetCommon(i logpos.Index) { buf.common.Store(uint64(i)) }
 
 // HasBarrier reports whether SetBarrier is in force.
 func (buf *Buffer) HasBarrier() bool { return buf.barrier.Load() != 0 }
@@ -144,6 +148,11 @@ func (buf *Buffer) nextSegment(now time.Duration) *Segment {
 	if needed && buf.open != nil && buf.isReplaying() {
 		size = size.times(min(replayGrowth, float64(buf.MaxBytes/segmentsPerBuffer)/float64(buf.open.UsedBytes())))
 	}
+	if needed && len(buf.segments) > 0 { // a segment counts with all its capacity, and a paced flow may never fill that
+		if taken := bytesOf(buf.segments); taken >= buf.usualBytes() {
+			size = size.times(min(1, float64(max(buf.MaxBytes-taken, 0))/4/float64(buf.segments[len(buf.segments)-1].UsedBytes())))
+		}
+	}
 	buf.mu.RUnlock()
 	if needed {
 		select {
@@ -175,6 +184,7 @@ func (buf *Buffer) isReplaying() bool { return buf.applied.Index < buf.runs.last
 //
 // A segment is also due once the log has gone on by trail since its first entry. So the redo log follows closely while entries
 // come, and when they stop, the last ones wait for their whole age, in case KeepAt is called.
+// One that KeepAt cannot need is due at once, so that a disk which turns slow does not begin a whole trail behind.
 // The open segment need not wait for its share if its entries have come as late as that, since writes may be waiting for them.
 func (buf *Buffer) Seal(now, trail time.Duration, everything bool) *Segment {
 	buf.mu.Lock()
@@ -185,7 +195,7 @@ func (buf *Buffer) Seal(now, trail time.Duration, everything bool) *Segment {
 	}
 	seg := rest[0]
 	goneOn := time.Duration(buf.applied.Time - seg.states[0].Time)
-	passed := (seg != buf.open || buf.hasHadItsShare(now, seg) || goneOn >= buf.Keep) && goneOn >= trail
+	passed := (seg != buf.open || buf.hasHadItsShare(now, seg) || goneOn >= buf.Keep) && (goneOn >= trail || uint64(seg.Last().Index) <= buf.common.Load())
 	if !everything && (!passed && now-seg.born < buf.Keep || buf.agingPaused.Load()) && bytesOf(rest) < buf.usualBytes() {
 		return nil
 	}

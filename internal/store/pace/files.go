@@ -19,7 +19,8 @@ func Files(machine vfs.FS, dir string) vfs.FS {
 
 type files struct {
 	vfs.FS
-	freer freer
+	freer      freer
+	precedence precedence
 }
 
 func (f *files) Unwrap() vfs.FS { return f.FS }
@@ -29,7 +30,7 @@ func (f *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 	if err != nil {
 		return nil, err
 	}
-	return &steadyFile{File: file}, nil
+	return &steadyFile{File: file, urgent: category == Urgent, precedence: &f.precedence}, nil
 }
 
 func (f *files) Remove(name string) error {
@@ -51,17 +52,33 @@ func (f *files) RemoveAll(name string) error {
 // So it has one piece under way at most, and the writer goes on meanwhile.
 type steadyFile struct {
 	vfs.File
-	size int64
+	size       int64
+	urgent     bool
+	precedence *precedence
 }
 
 func (f *steadyFile) Write(b []byte) (written int, err error) {
 	for written < len(b) && err == nil {
+		if !f.urgent {
+			f.precedence.yield()
+		}
 		var n int
 		n, err = f.File.Write(b[written:min(len(b), written+int(pieceBytes-f.size%pieceBytes))])
 		written, f.size = written+n, f.size+int64(n)
 		if err == nil && f.size%pieceBytes == 0 {
-			_, err = f.SyncTo(f.size) // its error may be the only report of a failed write
+			err = f.handOver() // its error may be the only report of a failed write
 		}
 	}
 	return written, err
+}
+
+func (f *steadyFile) handOver() error {
+	begin := func() error {
+		_, err := f.SyncTo(f.size)
+		return err
+	}
+	if f.urgent {
+		return f.precedence.take(begin)
+	}
+	return begin()
 }

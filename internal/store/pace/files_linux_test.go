@@ -36,7 +36,7 @@ func TestAPieceCostsNoFullSyncOutsideExt4(t *testing.T) {
 	}
 	defer file.Close()
 	syncs := &syncCounter{File: file}
-	if _, err := (&steadyFile{File: syncs}).Write(make([]byte, 4*pieceBytes)); err != nil {
+	if _, err := (&steadyFile{File: syncs, precedence: new(precedence)}).Write(make([]byte, 4*pieceBytes)); err != nil {
 		t.Fatal(err)
 	}
 	var seen error

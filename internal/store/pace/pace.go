@@ -3,6 +3,7 @@
 // A sync waits for whatever the disk has been given before it. So a store never gives the disk much at once:
 //
 //   - Every file is handed to the disk in small pieces as it is written, and no sync finds a pile. See Files.
+//   - The redo log goes first on a slow disk. See Urgent.
 //   - A deleted file gives its blocks back in small pieces, since the file system may tell the disk to discard them. See Files.
 //   - A merge has a rate, which rises with the work that waits behind it. See Pacer.
 //
