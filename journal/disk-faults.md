@@ -20,4 +20,9 @@ another fault. Here the drill sees a write go by, holds up its sync, kills the p
 What it leaves out: plain `write`, which sockets use too. So Pebble meets a full disk when it creates or syncs a table, and never
 in the middle of one; the store's own tests cover that. The cost of asking was not measured; only drills that need it pay.
 
+## Caps
+
+A cloud's volume runs out of bytes or operations a second, while each small sync stays short. Asking about every `write` would slow the sockets, and a `pread` does not say whether it will miss the cache.
+So [the caps](../internal/lab/disks/caps.go) take the kernel's own counts of a process's bytes, put them in one queue, and hold each sync or `sync_file_range` until the queue has passed them. A sync thus also waits for the dirty pages of other files, which a real disk might write later.
+
 Index: how it is tested | failing the disk of a running process without root
