@@ -95,7 +95,8 @@ func (s *Server) siteStatus(layout *cluster.Cluster, name string, core voting.Si
 	for _, store := range layout.Stores(name) {
 		r, inTouch := s.stores.Last(store)
 		site.Stores[store] = logapi.StoreStatus{InTouch: inTouch, Serving: r.Serving, Applied: r.Applied.Index, Flushed: r.Flushed, Writes: r.Writes,
-			ShortOfSpace: inTouch && r.ShortOfSpace(), PassedOver: s.stores.PassedOver(store), Foreign: s.whyForeign(r.Applied)}
+			ShortOfSpace: inTouch && r.ShortOfSpace(), RunningLow: inTouch && r.RunningLow(),
+			PassedOver: s.stores.PassedOver(store), Foreign: s.whyForeign(r.Applied)}
 	}
 	site.LagWrites = writes - min(writes, site.Writes)
 	return site

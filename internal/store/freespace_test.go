@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"crypto/rand"
 	"strings"
 	"sync/atomic"
@@ -11,11 +12,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
+	"holdout/internal/logpos"
 	"holdout/internal/store/lsm"
 	"holdout/internal/store/storedir"
+	"holdout/internal/wire"
 )
 
 // smallDisk has a capacity, of which the store's tables take their part.
@@ -183,4 +187,42 @@ func testDeletionsGiveANearlyFullStoreItsRoomBack(t *testing.T) {
 	}
 	r.Add(deletions...)
 	r.eventually("it has room", func() bool { return !s.report().ShortOfSpace() })
+}
+
+func TestASourceThatRunsLowOnRoomKeepsNoReplacedFileForACopy(t *testing.T) {
+	for name, low := range map[string]bool{"with room": false, "running low": true} {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
+			r, disk := newRig(t), &usedDisk{FS: vfs.NewMem()}
+			r.tuning.CopyRound, r.tuning.CopyStall, r.cluster.MoveRate = 15*time.Second, time.Hour, 1000 // a busy source keeps to that rate
+			disk.free.Store(100 << 30)
+			writeAll := func() logpos.Index {
+				var effects []engine.Effect
+				for i := range 20_000 {
+					effects = append(effects, engine.Effect{Key: storetest.Key(engine.NamespaceKey, i), Value: []byte(strings.Repeat(rand.Text(), 8))})
+				}
+				return r.Add(effects...)
+			}
+			source, s := r.startOn("one/store-0", t.TempDir(), disk), r.start("two/store-1")
+			source.awaitFlushed(writeAll())
+			s.await(r.Last())
+			readFor := func(d time.Duration) {
+				for began := time.Now(); time.Since(began) < d; time.Sleep(10 * time.Millisecond) {
+					source.fetch(wire.Fetch{})
+				}
+			}
+			r.place(s.self, cluster.AllPartitions(), s)
+			r.eventually("it copies", func() bool { readFor(10 * time.Millisecond); return s.Status().CopiedBytes > 0 })
+			last, database := writeAll(), source.databases.Current()
+			r.eventually("it has flushed", func() bool { readFor(10 * time.Millisecond); return database.FlushedIndex() >= last })
+			database.Compact(t.Context(), func(context.Context) bool { return false })
+			if low {
+				disk.free.Store(storedir.SmallStoreBytes + 3*source.report().Bytes)
+			}
+			readFor(5 * time.Second)
+			report, pinned := source.report(), database.Whitebox().Pebble().Metrics().Table.ZombieSize
+			if report.RunningLow() != low || (pinned == 0) != low || s.Status().Missing == 0 {
+				t.Errorf("with %d bytes of data and %d of room, %d are pinned, and %d partitions are missing", report.Bytes, report.Room, pinned, s.Status().Missing)
+			}
+		}))
+	}
 }

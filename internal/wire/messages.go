@@ -411,6 +411,10 @@ func (r Report) Headroom() uint64 { return min(2*r.Bytes, 1<<30) }
 // ShortOfSpace reports whether the store's data should not grow any more.
 func (r Report) ShortOfSpace() bool { return r.Room < r.Headroom() }
 
+// RunningLow comes before ShortOfSpace, by as much room again, or by a tenth of the data. The store then gives up
+// the files that only its copies to others still read, and status warns.
+func (r Report) RunningLow() bool { return r.Room < r.Headroom()+max(r.Headroom(), r.Bytes/10) }
+
 // Stalled reports whether the store has partitions to serve and yet does not, as when its disk hangs.
 func (r Report) Stalled() bool { return !r.Serving && r.Serves.Len() > 0 }
 

@@ -96,6 +96,8 @@ type StoreStatus struct {
 	Writes  uint64       `json:"writes"`
 	// ShortOfSpace means that its copy takes no writes unless another copy has room.
 	ShortOfSpace bool `json:"short_of_space,omitempty"`
+	// RunningLow means that it is ShortOfSpace, or will soon be.
+	RunningLow bool `json:"running_low,omitempty"`
 	// PassedOver means that writes have gone on for over wire.CrashLossBound without its redo log, because another copy keeps up.
 	PassedOver bool `json:"passed_over,omitempty"`
 	// Foreign says why the log does not take its data for a copy, and what to do about that.

@@ -1,12 +1,14 @@
 package servecmd
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os/signal"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +18,7 @@ import (
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/skew"
 	"holdout/internal/process"
+	"holdout/internal/storage/datadir"
 )
 
 func ServeCommand() *cobra.Command {
@@ -73,6 +76,7 @@ HOLDOUT_STOPPED_STATUS, or else 0. It ignores SIGHUP.`,
 				}
 				go p.Keys.Watch(cmd.Context(), p.Logger)
 			}
+			awaitPredecessor(cmd.Context(), p.Dir)
 			if err = serve(cmd.Context(), p); err != nil {
 				p.Logger.Error("stopped", "error", err)
 			}
@@ -92,6 +96,14 @@ HOLDOUT_STOPPED_STATUS, or else 0. It ignores SIGHUP.`,
 	cmd.Flags().StringVar(&clockFile, demo.ClockFlag, "", "follow a demo's clock faults; never for production")
 	cmd.Flags().MarkHidden(demo.ClockFlag)
 	return cmd
+}
+
+// awaitPredecessor lets a process be started right after it was killed. One that still runs after the wait is reported as usual.
+func awaitPredecessor(ctx context.Context, dir string) {
+	const longestExit = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, longestExit)
+	defer cancel()
+	datadir.AwaitRelease(ctx, dir)
 }
 
 func openKeys(folder certs.Folder, p process.Config) (*certs.Ring, error) {

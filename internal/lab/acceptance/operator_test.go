@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -157,12 +158,14 @@ func TestMistakesAreRefusedAndHarmNothing(t *testing.T) {
 	expectRefusal(t, "not the name of a process", serve("chi", clusterFile, t.TempDir())...)
 	expectRefusal(t, "is an entry point", "drain", "nyc", "--dir", d.Dir, "--yes")
 	expectRefusal(t, "unknown field", serve("chi/log", edited("log_size", "log_sise"), t.TempDir())...)
+	var doubles sync.WaitGroup // each first waits, in case the holder is dying
 	for _, p := range d.Manifest().Processes {
 		if place := p.Name.Place(); place == "chi" || place == "nyc" {
-			expectRefusal(t, "in use by another process", serve(string(p.Name), clusterFile, p.Dir)...)
+			doubles.Go(func() { expectRefusal(t, "in use by another process", serve(string(p.Name), clusterFile, p.Dir)...) })
 			expectRefusal(t, "address already in use", serve(string(p.Name), clusterFile, t.TempDir())...)
 		}
 	}
+	doubles.Wait()
 
 	d.Fault("kill chi/log")
 	squatter, err := net.Listen("tcp", d.Cluster().Endpoint("chi/log").Peer)
@@ -209,4 +212,23 @@ func TestADemoWaitsForTheProcessesOfTheLastOneToEnd(t *testing.T) {
 	if printed := d.Output(); strings.Contains(printed, "in use") {
 		t.Errorf("the demo printed:\n%s", printed)
 	}
+}
+
+func TestAProcessWaitsForItsDyingPredecessorToLetGoOfTheFolder(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	dir := d.Process("ash/store-0").Dir
+	d.Fault("kill ash/store-0")
+	dying, err := datadir.Lock(dir)
+	must(t, err)
+	time.AfterFunc(2*time.Second, func() { dying.Close() })
+	successor := demotest.Background(t, "serve", "ash/store-0", "--cluster", demo.ClusterFile(d.Dir), "--dir", dir)
+	demotest.Await(t, "it to start", func() error {
+		if successor.Ended() {
+			t.Fatalf("it has ended: %s", successor.Output())
+		} else if !strings.Contains(successor.Output(), "started") {
+			return fmt.Errorf("it has printed: %s", successor.Output())
+		}
+		return nil
+	})
 }

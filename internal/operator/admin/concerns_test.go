@@ -64,6 +64,12 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 			},
 			Degraded, []string{"The disk of c/store-0 is nearly full"},
 		},
+		"a store that will soon have no room": {
+			func(a answers) {
+				a.logs["a"].Sites["c"] = logapi.SiteStatus{InTouch: true, Whole: true, Stores: map[cluster.Process]logapi.StoreStatus{"c/store-0": {RunningLow: true}}}
+			},
+			Healthy, []string{"The disk of c/store-0 is filling up"},
+		},
 		"a loss, before the shrink": {
 			func(a answers) {
 				delete(a.logs, "c")

@@ -76,6 +76,7 @@ type StoreStatus struct {
 	Problem    string          `json:"problem,omitempty"`
 
 	ShortOfSpace bool `json:"short_of_space,omitempty"` // so writes depend on the other copies of its partitions
+	RunningLow   bool `json:"running_low,omitempty"`    // on room, so that it is ShortOfSpace or will soon be
 	PassedOver   bool `json:"passed_over,omitempty"`    // writes have gone on without its redo log, so a forced recovery from it can lose over 3 s
 
 	excused bool
@@ -157,6 +158,7 @@ func (a answers) store(name cluster.Process, laid cluster.Store, view *logapi.St
 		}
 	}
 	store.ShortOfSpace, store.PassedOver = view.Store(name).ShortOfSpace, view.Store(name).PassedOver
+	store.RunningLow = view.Store(name).RunningLow
 	store.LagWrites = view.Writes - min(view.Writes, writes)
 	return store
 }

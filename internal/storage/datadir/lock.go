@@ -1,11 +1,15 @@
 package datadir
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"holdout/internal/clock"
 )
 
 // ErrInUse means that a running process holds the folder.
@@ -41,6 +45,25 @@ func lockOn(files vfs.FS, dir string) (*Folder, error) {
 		return nil, fmt.Errorf("locking folder %s: %w", dir, err)
 	}
 	return f, nil
+}
+
+// AwaitRelease waits until no process holds dir, or ctx ends. It creates nothing, and leaves all errors to Open.
+//
+// A process that has been killed keeps its lock and its ports until the kernel has freed its memory, which takes seconds for a large one.
+func AwaitRelease(ctx context.Context, dir string) {
+	const lookEvery = 20 * time.Millisecond
+	for isHeld(dir) && clock.Sleep(ctx, lookEvery) {
+	}
+}
+
+func isHeld(dir string) bool {
+	opened, err := vfs.Default.OpenDir(dir)
+	if err != nil {
+		return false
+	}
+	f := &Folder{dir: opened}
+	defer f.Close()
+	return errors.Is(f.flock(unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
 }
 
 // flock has nothing to do on a file system in memory, which no other process can reach.

@@ -377,7 +377,14 @@ func (s *sendJob) sendIfDue() bool {
 		return true
 	}
 	s.flush()
-	return s.err == nil && s.sentAt < s.viewEnd
+	return s.err == nil && s.mayKeepView()
+}
+
+// mayKeepView gives up a view much sooner while room is running low. The files that it pins could otherwise get payments refused.
+func (s *sendJob) mayKeepView() bool {
+	const shortRoundsPerRound = 15
+	left := s.viewEnd - s.sentAt
+	return left > s.Tuning.CopyRound-s.Tuning.CopyRound/shortRoundsPerRound || left > 0 && !s.host.Report().RunningLow()
 }
 
 // isOverdue is called for each record, and may rest. Cold records can take longer to fill a chunk than the receiver waits.
