@@ -38,8 +38,12 @@ func (o *Outages) Health(writable bool, now time.Duration) Health {
 	if o.steady == 0 {
 		outFor = always
 	}
+	var backFor time.Duration
+	if o.recovered != 0 {
+		backFor = now - (o.recovered - recovery)
+	}
 	return Health{
-		Writable: writable, WritableFor: now - o.unwritable, OutFor: outFor,
+		Writable: writable, WritableFor: now - o.unwritable, BackFor: backFor, OutFor: outFor,
 		Faltering: !writable && o.everWritable && now-o.writable < settled, Recovering: now < o.recovered,
 	}
 }
@@ -53,7 +57,7 @@ func Worst(parts []Health) Health {
 	for _, h := range parts[1:] {
 		tolerable := (worst.Writable || worst.Faltering) && (h.Writable || h.Faltering)
 		worst.Writable, worst.WritableFor = worst.Writable && h.Writable, min(worst.WritableFor, h.WritableFor)
-		worst.OutFor = max(worst.OutFor, h.OutFor)
+		worst.OutFor, worst.BackFor = max(worst.OutFor, h.OutFor), min(worst.BackFor, h.BackFor)
 		worst.Faltering, worst.Recovering = tolerable && !worst.Writable, worst.Recovering || h.Recovering
 	}
 	return worst

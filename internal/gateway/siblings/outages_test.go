@@ -24,6 +24,7 @@ func TestFaultsOfLinksDoNotMoveClientsToAndFro(t *testing.T) {
 		"a handover during a cut":            {during(2000*ms, 30000*ms), during(9000*ms, 9200*ms), 2},
 		"a failover during a cut":            {during(2000*ms, 30000*ms), during(9000*ms, 11000*ms), 2},
 		"a failover before its first leader": {during(0, 30000*ms), during(9000*ms, 11000*ms), 2},
+		"a handover soon after a failover":   {func(at time.Duration) bool { return during(2000*ms, 3500*ms)(at) || at == 7000*ms }, during(2000*ms, 3500*ms), 0},
 		"a link that flaps":                  {func(at time.Duration) bool { return at < 20000*ms && at%(4000*ms) >= 2000*ms }, never, 2},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -40,6 +40,7 @@ type Health struct {
 	HungUp      bool // it has closed its clients' connections, or is doing so: it is stopping, or its process has died
 	Writable    bool
 	WritableFor time.Duration // without a break
+	BackFor     time.Duration // since its last break of a second or more, or zero if it has had none
 	Faltering   bool          // it takes no writes, but did until under a second ago
 	Recovering  bool          // it has lately been without writes for longer than that
 	OutFor      time.Duration // since it last had a whole second of writes behind it, or zero if it has now
@@ -88,7 +89,7 @@ func (s *Siblings) Choose(gateways []cluster.Process, host string) (chosen clust
 			return ranked[i], true
 		case chosen == "":
 			chosen, toBeat = ranked[i], health
-		case health.Writable && health.WritableFor >= toBeat.WritableFor+settled:
+		case health.Writable && health.WritableFor >= max(toBeat.WritableFor, toBeat.BackFor)+settled:
 			return ranked[i], true
 		case !toBeat.Writable && health.OutFor > 0 && toBeat.OutFor >= health.OutFor+settled:
 			// The clients came here before this one's own outage, which may be only a change of leader.

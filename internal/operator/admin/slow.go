@@ -60,17 +60,23 @@ func (a answers) redoLogLags(p cluster.Process) bool {
 	return a.stores[p] != nil && a.stores[p].RedoLagSeconds > wire.CrashLossBound.Seconds()
 }
 
-// awaitedRedoLogs names the stores that a leader which takes writes is waiting for. It waits for none while one voter's all keep up.
+// awaitedRedoLogs names the stores that a leader which takes writes is waiting for. It waits for none whose partitions a voter's other store keeps up with.
 func (a answers) awaitedRedoLogs(c *cluster.Cluster, view *logapi.Status) (stores []cluster.Process) {
 	if !view.Writable || c.Format < format.Sixth {
 		return nil
 	}
+	var keptUp cluster.PartitionSet
 	for _, site := range view.Voters {
-		lagging := slices.DeleteFunc(c.Stores(site), func(p cluster.Process) bool { return !a.redoLogLags(p) })
-		if len(lagging) == 0 {
-			return nil
+		for _, p := range c.Stores(site) {
+			if a.redoLogLags(p) {
+				stores = append(stores, p)
+			} else if a.stores[p] != nil || view.Store(p).InTouch {
+				keptUp = keptUp.Union(c.PartitionsOf(p))
+			}
 		}
-		stores = append(stores, lagging...)
+	}
+	if stores = slices.DeleteFunc(stores, func(p cluster.Process) bool { return c.PartitionsOf(p).Without(keptUp).Len() == 0 }); len(stores) == 0 {
+		return nil
 	}
 	return stores
 }

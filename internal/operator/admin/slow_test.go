@@ -84,3 +84,21 @@ func TestStatusSaysThatWritesGoOnWithoutAStoresRedoLog(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusIsNotWritableWhileTheNextWriteWouldWaitForARedoLog(t *testing.T) {
+	c := cluster.Loopback([]string{"a", "b"}, []string{"x"}, 1, 1000)
+	for name, other := range map[string]func(answers){
+		"hangs too": func(a answers) { a.stores["b/store-0"].RedoLagSeconds = 32 },
+		"is down": func(a answers) {
+			delete(a.stores, "b/store-0")
+			a.logs["a"].Sites["b"] = logapi.SiteStatus{InTouch: true}
+		},
+	} {
+		a := healthy(c) // its gateway has no write under way, and so calls itself writable
+		a.logs["a"].Voters, a.stores["a/store-0"].RedoLagSeconds = []string{"a", "b"}, 32
+		other(a)
+		if s := a.sumUp(c); s.Health != NotWritable || !strings.HasPrefix(s.Reason, "writes wait for the redo log of a/store-0") {
+			t.Errorf("if the other store %s:\n%v", name, s)
+		}
+	}
+}

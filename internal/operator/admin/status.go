@@ -132,6 +132,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		s.Entries[entry.Name] = a.entry(entry, i+1, view)
 		s.Writable = s.Writable || s.Entries[entry.Name].Writable
 	}
+	s.Writable = s.Writable && a.awaitedRedoLogs(c, view) == nil // a gateway notices that only while it has a write under way
 	s.Regions = s.regions()
 	if s.Writable && view.Writable { // only the leader knows the margin
 		s.CanLose, s.CanLoseSites, s.Downfall = view.CanLose(), view.CanLoseSites(), append(s.Downfall, view.Downfall...)
