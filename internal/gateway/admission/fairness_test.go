@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"holdout/internal/fairshare"
 )
 
 // leaderModel is one queue that the windows of many shards share. Each of them wants three times its share of the capacity.
@@ -19,19 +21,23 @@ type leaderModel struct {
 	relay   relay
 }
 
-// relay tells all windows of the largest, as the leader does. Its news is one greeting old.
-type relay struct{ heard Share }
+// relay takes the windows' claims and tells each its fair rate, as the leader does. They greet it in turn, and its answers take 50 ms.
+type relay struct {
+	claims []fairshare.Claim
+	due    []uint64
+}
 
 func (r *relay) tick(windows []Window, now time.Duration) {
-	if now%(100*time.Millisecond) != 0 {
-		return
+	if r.claims == nil {
+		r.claims, r.due = make([]fairshare.Claim, len(windows)), make([]uint64, len(windows))
 	}
-	told := r.heard
-	r.heard = Share{}
 	for i := range windows {
-		windows[i].SetLargest(told)
-		if share := windows[i].Share(); share.Bytes > r.heard.Bytes {
-			r.heard = share
+		switch (now + time.Duration(i)*37*ms) % (100 * ms) {
+		case 0:
+			r.claims[i] = windows[i].Claim(now)
+			r.due[i] = fairshare.Due(r.claims[i], r.claims)
+		case 50 * ms:
+			windows[i].SetFairRate(r.due[i])
 		}
 	}
 }
@@ -160,9 +166,18 @@ func TestAGatewayThatJoinsALongQueueGetsItsShare(t *testing.T) {
 
 func TestAWindowBehindAQueueOfItsOwnDoesNotFollowTheLargest(t *testing.T) {
 	l, s := &link{capacity: 5, floor: modelFloor}, newSource(Writes, 40)
-	s.SetLargest(Share{Bytes: 4 << 20, Delay: Writes.Target})
-	l.run(20*time.Second, s)
-	if l.run(10*time.Second, s); l.worst > l.floor+2*Writes.Target {
-		t.Errorf("a command took %v", l.worst)
+	largest := fairshare.Claim{Rate: uint64((4 << 20) / (modelFloor + Writes.Target).Seconds()), Delay: Writes.Target}
+	run := func(length time.Duration) (worst time.Duration) {
+		for range length / (100 * ms) {
+			claim := s.Claim(l.now)
+			s.SetFairRate(fairshare.Due(claim, []fairshare.Claim{claim, largest}))
+			l.run(100*ms, s)
+			worst = max(worst, l.worst)
+		}
+		return worst
+	}
+	run(20 * time.Second)
+	if worst := run(10 * time.Second); worst > l.floor+2*Writes.Target {
+		t.Errorf("a command took %v", worst)
 	}
 }

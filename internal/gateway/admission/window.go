@@ -71,7 +71,7 @@ type Window struct {
 
 	probe    probe
 	dips     dips
-	largest  Share
+	share    share
 	probes   bool // it must not starve
 	yields   bool
 	others   time.Duration // see Yield
@@ -178,12 +178,12 @@ func (w *Window) Answered(bytes int, sentAt, now time.Duration) {
 		w.dips.note(latency)
 	}
 	w.observe(latency, now)
+	w.share.note(bytes, latency)
 	w.underWay -= bytes
 	change := w.change(latency, now)
 	if w.probes {
 		change = max(change, min(w.change(w.dips.standing(latency), now), w.DipGrowth))
 	}
-	change = max(change, min(w.fairSize()/w.size-1, fairGrowth))
 	if change < 0 || w.usedAt >= sentAt && w.probe.limit == 0 && sentAt > w.probe.growsAt {
 		w.size = max(w.size+change*min(float64(bytes), w.size), w.least)
 	}
