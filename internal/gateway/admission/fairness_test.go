@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"holdout/internal/fairshare"
 )
 
 // leaderModel is one queue that the windows of many shards share. Each of them wants three times its share of the capacity.
@@ -21,23 +19,30 @@ type leaderModel struct {
 	relay   relay
 }
 
-// relay takes the windows' claims and tells each its fair rate, as the leader does. They greet it in turn, and its answers take 50 ms.
 type relay struct {
-	claims []fairshare.Claim
-	due    []uint64
+	shares, largest []Share
+	rates, poorest []float64
 }
 
 func (r *relay) tick(windows []Window, now time.Duration) {
-	if r.claims == nil {
-		r.claims, r.due = make([]fairshare.Claim, len(windows)), make([]uint64, len(windows))
+	if r.shares == nil {
+	 n:=len(windows)
+		r.shares, r.largest, r.rates, r.poorest = make([]Share,n),make([]Share,n),make([]float64,n),make([]float64,n)
 	}
 	for i := range windows {
 		switch (now + time.Duration(i)*37*ms) % (100 * ms) {
 		case 0:
-			r.claims[i] = windows[i].Claim(now)
-			r.due[i] = fairshare.Due(r.claims[i], r.claims)
+			rate, wanting := windows[i].Claim(now)
+			if !wanting {rate=0}
+			r.rates[i], r.shares[i] = rate, windows[i].Share()
+			r.poorest[i], r.largest[i] = 0, Share{}
+			for j := range windows {
+			 if x:=r.rates[j]; x!=0 && (r.poorest[i]==0 || x<r.poorest[i]) {r.poorest[i]=x}
+			 if r.shares[j].Bytes>r.largest[i].Bytes {r.largest[i]=r.shares[j]}
+			}
 		case 50 * ms:
-			windows[i].SetFairRate(r.due[i])
+			windows[i].SetLargest(r.largest[i])
+			windows[i].SetPoorest(r.poorest[i])
 		}
 	}
 }
@@ -166,18 +171,9 @@ func TestAGatewayThatJoinsALongQueueGetsItsShare(t *testing.T) {
 
 func TestAWindowBehindAQueueOfItsOwnDoesNotFollowTheLargest(t *testing.T) {
 	l, s := &link{capacity: 5, floor: modelFloor}, newSource(Writes, 40)
-	largest := fairshare.Claim{Rate: uint64((4 << 20) / (modelFloor + Writes.Target).Seconds()), Delay: Writes.Target}
-	run := func(length time.Duration) (worst time.Duration) {
-		for range length / (100 * ms) {
-			claim := s.Claim(l.now)
-			s.SetFairRate(fairshare.Due(claim, []fairshare.Claim{claim, largest}))
-			l.run(100*ms, s)
-			worst = max(worst, l.worst)
-		}
-		return worst
-	}
-	run(20 * time.Second)
-	if worst := run(10 * time.Second); worst > l.floor+2*Writes.Target {
-		t.Errorf("a command took %v", worst)
+	s.SetLargest(Share{Bytes: 4 << 20, Delay: Writes.Target})
+	l.run(20*time.Second, s)
+	if l.run(10*time.Second, s); l.worst > l.floor+2*Writes.Target {
+		t.Errorf("a command took %v", l.worst)
 	}
 }

@@ -20,7 +20,6 @@ type probe struct {
 	number          time.Duration // the log's time, in units of probeEvery
 	limit           int           // zero once it has ended
 	used            float64       // the bytes under way before it
-	kept float64
 	beganAt         time.Duration
 	drainedAt, from time.Duration // when the queue from before it is gone, and the latency in that
 	inVain          bool          // the latency has not fallen
@@ -51,7 +50,7 @@ func (w *Window) Probe(logTime, now time.Duration) {
 	if p.number = number; due && p.limit == 0 && w.pinned == 0 && w.Slow() && (now-w.fullAt < slowFor || w.smoothed > w.Horizon()) {
 		kept := min(max(float64(w.RoundTrip())/float64(w.smoothed), 0.25), 1) // a deeper cut would leave the cluster idle
 		used := min(float64(w.underWay), w.size)
-		*p = probe{number: number, used: used, kept: kept, limit: max(int(used*kept), 1), beganAt: now, drainedAt: now + min(w.smoothed, probeEvery), from: w.dips.standing(w.smoothed)}
+		*p = probe{number: number, used: used, limit: max(int(used*kept), 1), beganAt: now, drainedAt: now + min(w.smoothed, probeEvery), from: w.dips.standing(w.smoothed)}
 	}
 }
 
@@ -66,7 +65,7 @@ func (w *Window) followProbe(sentAt, now time.Duration) {
 		if p.limit, p.growsAt, p.inVain = 0, now, latency > p.from*7/8; !p.inVain { // the queue is about to fill again
 			p.growsAt += min(p.from, w.RoundTrip()+mostInherent)
 			w.inherent = min(w.inherent, before*3/4) // some of it may be left, and must not raise the horizon
-			needed := max(1.5*p.used*float64(w.Horizon())/float64(p.from), w.share.fairSize)
+			needed := max(1.5*p.used*float64(w.Horizon())/float64(p.from), w.fairSize())
 			w.size = max(min(w.size, needed), w.least) // it may have had much room to spare
 		}
 	}

@@ -1,80 +1,58 @@
 package admission
 
-import (
-	"math"
-	"time"
+import ("math";"time")
 
-	"holdout/internal/fairshare"
-)
-
-// Each window finds its own horizon, and they differ by distance and by the luck of a probe. In a queue that they share, the one
-// with the longest would take all. No window can see that by itself, so each claims its rate, and the leader tells the fair one.
+// Each window finds its own horizon, and they can differ by the luck of a probe. In a queue that they share, the one with the
+// longer horizon would then take all, and keep it. No window can see that by itself, so the leader tells each of the largest.
 //
-// Invariant: while a window stands in the leader's queue, it moves only within fairBand of the fair rate, or towards it.
-// The fair rate is the mean of theirs, so the windows' own rules still steer the sum.
+// Invariant: a window that is wanted grows to half of the largest, unless its answers are later than that one's.
 
-const (
-	// fairBand leaves the poorest 64% of the richest's rate. In a narrower one the sum would follow the capacity too slowly.
-	fairBand = 1.25
-	// A window that is outside the band changes by at most this part of itself in a round trip. If the queue
-	// is its own after all, that shows a round trip too late, and doubling would double its latency.
-	fairStep = 0.5
-	// claimHalfLife is how fast answers cease to count for a claim. It spans the bursts of a disk that is capped.
-	claimHalfLife = 300 * time.Millisecond
-)
+// fairGrowth is the most that it grows for that reason in a round trip. If the queue is its own after all, that shows a round
+// trip too late, and doubling would double its latency: see TestAWindowBehindAQueueOfItsOwnDoesNotFollowTheLargest.
+const fairGrowth = 0.25
 
-// share is a window's recent answers, and what it is due.
-type share struct {
-	bytes, byteSeconds, seconds float64       // sums that fade: of the answers, of their latencies by their bytes, and of the time
-	claimedAt                   time.Duration // when they last faded
-	latency                     float64       // in seconds, as of the last claim
-	wanting bool
-	sizeSeconds, perRate float64
-	fairSize                    float64       // or zero
+// Share is what a window may take of the cluster.
+type Share struct {
+	Bytes uint64        // its size
+	Delay time.Duration // beyond its round trip, that its answers have or that it aims at
 }
 
-func (s *share) note(bytes int, latency time.Duration) {
-	s.bytes += float64(bytes)
-	s.byteSeconds += float64(bytes) * latency.Seconds()
+// Share is not lowered by a probe, since that cuts all windows alike.
+func (w *Window) Share() Share {
+	return Share{uint64(w.size), max(w.Horizon(), w.smoothed) - w.RoundTrip()}
 }
 
-// Claim must be called several times a second. A full window claims what its size allows,
-// since its answers would show a change only a round trip later, and would count a probe against it.
-func (w *Window) Claim(now time.Duration) fairshare.Claim {
-	s, passed := &w.share, now-w.share.claimedAt
-	s.seconds += passed.Seconds()
-	rate := s.bytes / s.seconds
-	if w.fullAt > s.claimedAt || now-w.fullAt < slowFor { s.sizeSeconds += w.size*passed.Seconds() } else { s.sizeSeconds += min(w.size,float64(w.underWay))*passed.Seconds() }
-	s.perRate = s.sizeSeconds/max(s.bytes,1)
-	if s.latency = 0; s.bytes >= 1 {
-		s.latency = s.byteSeconds / s.bytes
-	}
-	kept := math.Exp2(-float64(passed) / float64(HL))
-	s.bytes, s.byteSeconds, s.seconds, s.claimedAt = s.bytes*kept, s.byteSeconds*kept, s.seconds*kept, now
+// SetLargest tells of the largest window at any gateway.
+func (w *Window) SetLargest(s Share) { w.largest = s }
 
-	s.sizeSeconds *= kept
-	claim := fairshare.Claim{Delay: time.Duration(s.latency*float64(time.Second)) - w.RoundTrip(), Wanting: now-w.fullAt < slowFor}
-	if claim.Delay < w.Target/2 {
-		return fairshare.Claim{}
+// fairSize is what the window is due beside the largest, or zero. If its answers are clearly later than that one's,
+// the queue is its own, as before a thin link, and growing would only lengthen it. Nor is a window followed that has no more
+// than its start: it may be idle, or one of many small ones whose sizes jump about, which would pull each other up in turn.
+func (w *Window) fairSize() float64 {
+	theirs, delay := float64(w.largest.Bytes), w.dips.standing(w.smoothed)-w.RoundTrip()
+	if wanted := w.fullAt == w.tickedAt; !wanted || theirs <= float64(w.Start) || delay > min(w.largest.Delay*5/4, mostInherent) {
+		return 0
 	}
-	claim.Standing = min(w.dips.standing(w.smoothed)-w.RoundTrip(), claim.Delay)
-	claim.Delay = max(claim.Delay, w.smoothed-w.RoundTrip())
-	if s.wanting = claim.Wanting; claim.Wanting {
-		rate = w.size / s.perRate
-	}
-	claim.Rate = uint64(rate)
-	return claim
+	return theirs * FLOOR
 }
 
-// SetFairRate takes the answer to the last claim, in bytes a second. Zero leaves the window to its own rules.
-func (w *Window) SetFairRate(rate uint64) {
-	s := &w.share
-	if s.fairSize = float64(rate) * s.perRate; s.fairSize == 0 || s.fairSize > w.size && !s.wanting {
-		return
-	}
-	w.size = max(w.size+min((s.fairSize-w.size)*PULL, w.size*GROW), w.least)
-	if w.probe.limit != 0 && CUT {
-		w.probe.limit = max(int(min(w.size,w.probe.used) * w.probe.kept), 1)
-	}
+var TOL, POW, LEASTF, HL, FLOOR, TRIM = 1.25, 2.0, 0.25, 500*time.Millisecond, 0.5, 1.25
+
+type meter struct{ bytes, seconds float64; at time.Duration; rate float64; kept float64 }
+
+func (w *Window) Claim(now time.Duration) (rate float64, wanting bool) {
+	m := &w.meter
+	m.seconds += (now-m.at).Seconds()
+	m.rate = m.bytes/m.seconds
+	kept := math.Exp2(-float64(now-m.at) / float64(HL))
+	m.bytes, m.seconds, m.at = m.bytes*kept, m.seconds*kept, now
+	return m.rate, now-w.fullAt < slowFor && w.dips.standing(w.smoothed)-w.RoundTrip() <= w.largest.Delay*5/4
 }
-var PULL, GROW, CUT, HL = 0.5, 0.125, false, 300*time.Millisecond
+
+func (w *Window) SetPoorest(rate float64) {
+	m := &w.meter
+	m.kept = 0
+	if rate == 0 || !w.Slow() || m.rate <= rate*TOL { return }
+	m.kept = max(math.Pow(rate*TOL/m.rate, POW), LEASTF)
+	if w.fullAt != w.tickedAt { w.size = max(min(w.size, TRIM*max(float64(w.underWay), m.rate*w.smoothed.Seconds())), w.least) }
+}

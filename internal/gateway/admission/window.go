@@ -71,7 +71,8 @@ type Window struct {
 
 	probe    probe
 	dips     dips
-	share    share
+	largest  Share
+	meter meter
 	probes   bool // it must not starve
 	yields   bool
 	others   time.Duration // see Yield
@@ -85,7 +86,7 @@ func NewWindow(terms Terms, least int) Window {
 }
 
 // Limit is how many bytes may be under way now. The command that fills the window may pass it, so an empty one admits any.
-func (w *Window) Limit() int { return cmp.Or(w.probe.limit, w.pinned, int(w.size)) }
+func (w *Window) Limit() int { return max(int(float64(cmp.Or(w.probe.limit, w.pinned, int(w.size)))*cmp.Or(w.meter.kept,1)),1) }
 
 // Full reports that no further command should set out.
 func (w *Window) Full() bool { return w.underWay >= w.Limit() }
@@ -178,13 +179,14 @@ func (w *Window) Answered(bytes int, sentAt, now time.Duration) {
 		w.dips.note(latency)
 	}
 	w.observe(latency, now)
-	w.share.note(bytes, latency)
+	w.meter.bytes += float64(bytes)
 	w.underWay -= bytes
 	change := w.change(latency, now)
 	if w.probes {
 		change = max(change, min(w.change(w.dips.standing(latency), now), w.DipGrowth))
 	}
-	if change < 0 || w.usedAt >= sentAt && w.probe.limit == 0 && sentAt > w.probe.growsAt {
+	change = max(change, min(w.fairSize()/w.size-1, fairGrowth))
+	if change < 0 || w.usedAt >= sentAt && w.probe.limit == 0 && w.meter.kept == 0 && sentAt > w.probe.growsAt {
 		w.size = max(w.size+change*min(float64(bytes), w.size), w.least)
 	}
 }
