@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"holdout/internal/fairshare"
 )
 
 // leaderModel is one queue that the windows of many shards share. Each of them wants three times its share of the capacity.
@@ -19,30 +21,23 @@ type leaderModel struct {
 	relay   relay
 }
 
+// relay takes the windows' claims and tells each its fair rate, as the leader does. They greet it in turn, and its answers take 50 ms.
 type relay struct {
-	shares, largest []Share
-	rates, poorest []float64
+	claims []fairshare.Claim
+	due    []fairshare.Share
 }
 
 func (r *relay) tick(windows []Window, now time.Duration) {
-	if r.shares == nil {
-	 n:=len(windows)
-		r.shares, r.largest, r.rates, r.poorest = make([]Share,n),make([]Share,n),make([]float64,n),make([]float64,n)
+	if r.claims == nil {
+		r.claims, r.due = make([]fairshare.Claim, len(windows)), make([]fairshare.Share, len(windows))
 	}
 	for i := range windows {
 		switch (now + time.Duration(i)*37*ms) % (100 * ms) {
 		case 0:
-			rate, wanting := windows[i].Claim(now)
-			if !wanting {rate=0}
-			r.rates[i], r.shares[i] = rate, windows[i].Share()
-			r.poorest[i], r.largest[i] = 0, Share{}
-			for j := range windows {
-			 if x:=r.rates[j]; x!=0 && (r.poorest[i]==0 || x<r.poorest[i]) {r.poorest[i]=x}
-			 if r.shares[j].Bytes>r.largest[i].Bytes {r.largest[i]=r.shares[j]}
-			}
+			r.claims[i] = windows[i].Claim(now)
+			r.due[i] = fairshare.Due(r.claims[i], r.claims)
 		case 50 * ms:
-			windows[i].SetLargest(r.largest[i])
-			windows[i].SetPoorest(r.poorest[i])
+			windows[i].SetFairRate(r.due[i])
 		}
 	}
 }
@@ -171,9 +166,18 @@ func TestAGatewayThatJoinsALongQueueGetsItsShare(t *testing.T) {
 
 func TestAWindowBehindAQueueOfItsOwnDoesNotFollowTheLargest(t *testing.T) {
 	l, s := &link{capacity: 5, floor: modelFloor}, newSource(Writes, 40)
-	s.SetLargest(Share{Bytes: 4 << 20, Delay: Writes.Target})
-	l.run(20*time.Second, s)
-	if l.run(10*time.Second, s); l.worst > l.floor+2*Writes.Target {
-		t.Errorf("a command took %v", l.worst)
+	largest := fairshare.Claim{Bytes: 4<<20, RoundTrip: modelFloor, Delay: Writes.Target, Target: Writes.Target}
+	run := func(length time.Duration) (worst time.Duration) {
+		for range length / (100 * ms) {
+			claim := s.Claim(l.now)
+			s.SetFairRate(fairshare.Due(claim, []fairshare.Claim{claim, largest}))
+			l.run(100*ms, s)
+			worst = max(worst, l.worst)
+		}
+		return worst
+	}
+	run(20 * time.Second)
+	if worst := run(10 * time.Second); worst > l.floor+2*Writes.Target {
+		t.Errorf("a command took %v", worst)
 	}
 }

@@ -1,58 +1,78 @@
 package admission
 
-import ("math";"time")
+import (
+	"math"
+	"time"
 
-// Each window finds its own horizon, and they can differ by the luck of a probe. In a queue that they share, the one with the
-// longer horizon would then take all, and keep it. No window can see that by itself, so the leader tells each of the largest.
-//
-// Invariant: a window that is wanted grows to half of the largest, unless its answers are later than that one's.
+	"holdout/internal/fairshare"
+)
 
-// fairGrowth is the most that it grows for that reason in a round trip. If the queue is its own after all, that shows a round
-// trip too late, and doubling would double its latency: see TestAWindowBehindAQueueOfItsOwnDoesNotFollowTheLargest.
-const fairGrowth = 0.25
+var HL, STEP, OWN, SHT, EVERY, FAIRP = 300*time.Millisecond, 0.25, false, false, true, false
 
-// Share is what a window may take of the cluster.
-type Share struct {
-	Bytes uint64        // its size
-	Delay time.Duration // beyond its round trip, that its answers have or that it aims at
+type share struct {
+	bytes, byteSeconds, seconds float64
+	claimedAt                   time.Duration
+	latency                     time.Duration
+	fairSize                    float64
+	wanting bool
+	peak, lastPeak, peakAt time.Duration
+	fairshare.Share
 }
 
-// Share is not lowered by a probe, since that cuts all windows alike.
-func (w *Window) Share() Share {
-	return Share{uint64(w.size), max(w.Horizon(), w.smoothed) - w.RoundTrip()}
+func (s *share) note(bytes int, latency time.Duration) {
+	s.bytes += float64(bytes)
+	s.peak = max(s.peak, latency)
+	s.byteSeconds += float64(bytes) * latency.Seconds()
 }
 
-// SetLargest tells of the largest window at any gateway.
-func (w *Window) SetLargest(s Share) { w.largest = s }
-
-// fairSize is what the window is due beside the largest, or zero. If its answers are clearly later than that one's,
-// the queue is its own, as before a thin link, and growing would only lengthen it. Nor is a window followed that has no more
-// than its start: it may be idle, or one of many small ones whose sizes jump about, which would pull each other up in turn.
-func (w *Window) fairSize() float64 {
-	theirs, delay := float64(w.largest.Bytes), w.dips.standing(w.smoothed)-w.RoundTrip()
-	if wanted := w.fullAt == w.tickedAt; !wanted || theirs <= float64(w.Start) || delay > min(w.largest.Delay*5/4, mostInherent) {
-		return 0
+func (w *Window) Claim(now time.Duration) fairshare.Claim {
+	s, passed := &w.share, now-w.share.claimedAt
+	s.seconds += passed.Seconds()
+	rate := s.bytes / s.seconds
+	if s.latency = 0; s.bytes >= 1 {
+		s.latency = time.Duration(s.byteSeconds / s.bytes*1e9)
 	}
-	return theirs * FLOOR
+	kept := math.Exp2(-float64(passed) / float64(HL))
+	s.bytes, s.byteSeconds, s.seconds, s.claimedAt = s.bytes*kept, s.byteSeconds*kept, s.seconds*kept, now
+
+	claim := fairshare.Claim{Bytes: uint64(w.size), RoundTrip: w.RoundTrip(), Delay: s.latency - w.RoundTrip(), Wanting: now-w.fullAt < slowFor, Target: max(w.Target, w.inherent*4/3-w.RoundTrip())}
+	claim.Standing = max(s.peak, s.lastPeak)-w.RoundTrip()
+	if now-s.peakAt >= PK { s.peak, s.lastPeak, s.peakAt = 0, s.peak, now }
+	claim.Wanting = claim.Wanting && !w.ownQueue()
+	if s.wanting = claim.Wanting; claim.Delay < w.Target/2 {
+		return fairshare.Claim{}
+	}
+	if !claim.Wanting {
+		claim.Bytes = min(claim.Bytes, uint64(max(rate*s.latency.Seconds(), float64(w.underWay))))
+	}
+	return claim
 }
 
-var TOL, POW, LEASTF, HL, FLOOR, TRIM = 1.25, 2.0, 0.25, 500*time.Millisecond, 0.5, 1.25
-
-type meter struct{ bytes, seconds float64; at time.Duration; rate float64; kept float64 }
-
-func (w *Window) Claim(now time.Duration) (rate float64, wanting bool) {
-	m := &w.meter
-	m.seconds += (now-m.at).Seconds()
-	m.rate = m.bytes/m.seconds
-	kept := math.Exp2(-float64(now-m.at) / float64(HL))
-	m.bytes, m.seconds, m.at = m.bytes*kept, m.seconds*kept, now
-	return m.rate, now-w.fullAt < slowFor && w.dips.standing(w.smoothed)-w.RoundTrip() <= w.largest.Delay*5/4
+func (w *Window) SetFairRate(due fairshare.Share) {
+	s := &w.share
+	s.Share = due
+	lat := w.RoundTrip()+due.Delay
+	if s.fairSize = due.Rate * lat.Seconds(); s.fairSize != 0 {
+		if !s.wanting { w.size = max(min(w.size, max(s.fairSize*TOP, float64(w.underWay))), w.least) }
+	}
+}
+var TOP, LOW = 1.15, 0.87
+func (w *Window) ownQueue() bool {
+	d := w.share.Delay
+	if USET { d = max(d, w.share.Target) }
+	return w.share.Delay != 0 && float64(w.dips.standing(w.smoothed)-w.RoundTrip()) > float64(max(d, w.Target))*fairshare.SL
+}
+var USET, GREET, PK = true, false, time.Second
+func (w *Window) lift() float64 {
+	if w.share.fairSize == 0 || !w.share.wanting || w.ownQueue() { return -1 }
+	if GREET { return min(w.share.fairSize*LOW/w.size-1, 0) }
+	return min(w.share.fairSize*LOW/w.size-1, STEP)
 }
 
-func (w *Window) SetPoorest(rate float64) {
-	m := &w.meter
-	m.kept = 0
-	if rate == 0 || !w.Slow() || m.rate <= rate*TOL { return }
-	m.kept = max(math.Pow(rate*TOL/m.rate, POW), LEASTF)
-	if w.fullAt != w.tickedAt { w.size = max(min(w.size, TRIM*max(float64(w.underWay), m.rate*w.smoothed.Seconds())), w.least) }
+var CUT = 0.25
+func (w *Window) cut() float64 {
+	if w.share.fairSize == 0 { return 1 }
+	return max(w.share.fairSize*TOP/w.size-1, -CUT)
 }
+var MODE int
+var K float64

@@ -30,6 +30,7 @@ type farGateway struct {
 	backlog, answered int
 }
 
+var period = 5*time.Second
 // peakEach is the commands a millisecond that each of six gateways is offered at the peak.
 const peakEach = 25
 
@@ -121,7 +122,7 @@ func TestThePoorestGatewayOfAFullLeaderGetsHalfOfTheRichestsRate(t *testing.T) {
 		for _, capacity := range []int{15, 50, 90, 130} {
 			t.Run(fmt.Sprint(limit.name, " ", capacity), func(t *testing.T) {
 				poorest, used, worst := 100, 0, time.Duration(0)
-				const phases, periods, period = 8, 8, 3 * time.Second
+				const phases, periods = 8, 8
 				for phase := range phases {
 					c, full := newContinent(4*ms, 20*ms, 40*ms, 42*ms, 70*ms, 140*ms), inBursts(capacity, limit.shortest, limit.longest, rand.New(rand.NewPCG(uint64(phase), 1)))
 					c.run(5*time.Second+time.Duration(phase)*130*ms, steadily(ample))

@@ -71,8 +71,7 @@ type Window struct {
 
 	probe    probe
 	dips     dips
-	largest  Share
-	meter meter
+	share    share
 	probes   bool // it must not starve
 	yields   bool
 	others   time.Duration // see Yield
@@ -86,7 +85,7 @@ func NewWindow(terms Terms, least int) Window {
 }
 
 // Limit is how many bytes may be under way now. The command that fills the window may pass it, so an empty one admits any.
-func (w *Window) Limit() int { return max(int(float64(cmp.Or(w.probe.limit, w.pinned, int(w.size)))*cmp.Or(w.meter.kept,1)),1) }
+func (w *Window) Limit() int { return cmp.Or(w.probe.limit, w.pinned, int(w.size)) }
 
 // Full reports that no further command should set out.
 func (w *Window) Full() bool { return w.underWay >= w.Limit() }
@@ -179,16 +178,25 @@ func (w *Window) Answered(bytes int, sentAt, now time.Duration) {
 		w.dips.note(latency)
 	}
 	w.observe(latency, now)
-	w.meter.bytes += float64(bytes)
+	w.share.note(bytes, latency)
 	w.underWay -= bytes
 	change := w.change(latency, now)
 	if w.probes {
 		change = max(change, min(w.change(w.dips.standing(latency), now), w.DipGrowth))
 	}
-	change = max(change, min(w.fairSize()/w.size-1, fairGrowth))
-	if change < 0 || w.usedAt >= sentAt && w.probe.limit == 0 && w.meter.kept == 0 && sentAt > w.probe.growsAt {
-		w.size = max(w.size+change*min(float64(bytes), w.size), w.least)
+	if w.usedAt < sentAt || w.probe.limit != 0 || sentAt <= w.probe.growsAt {
+		change = min(change, 0)
 	}
+	if MODE == 0 { change = min(max(change, w.lift()), w.cut()) }
+	if MODE == 1 && w.share.fairSize != 0 { 
+		pull := min(max(w.share.fairSize/w.size-1, -0.5), STEP)
+		if !w.share.wanting || w.ownQueue() { pull = min(pull, 0) }
+		change += pull }
+	if MODE == 2 { if w.share.Delay > w.share.H*2 { change = min(change, w.cut()) } else { change = min(max(change, w.lift()), w.cut()) } }
+	if MODE >= 4 { over := w.dips.standing(w.smoothed)-w.RoundTrip(); lim := w.share.H; if MODE == 5 { lim = w.Target }; if MODE == 6 { over = w.share.Delay }
+	  if float64(over) <= K*float64(lim) { change = max(change, w.lift()) }; change = min(change, w.cut()) }
+	if MODE == 3 { common := min((float64(w.RoundTrip()+w.share.H)/float64(w.dips.standing(w.RoundTrip()+w.share.Delay)+1)-1)/2+0.05, 0); change = min(max(change, w.lift()+common), w.cut()) }
+	w.size = max(w.size+change*min(float64(bytes), w.size), w.least)
 }
 
 // change is by how much of itself the window should change in a round trip.
@@ -209,7 +217,9 @@ func (w *Window) change(latency, now time.Duration) float64 {
 		return 1
 	}
 	// The root favours the smaller windows, so those of all shards and gateways tend to one size.
-	return min((float64(w.Horizon())/float64(latency)-1)/2+math.Sqrt(w.least/w.size)/6, 1)
+	horizon := w.Horizon()
+	if SHT && w.share.Rate != 0 && !w.ownQueue() { horizon = w.RoundTrip()+w.share.H }
+	return min((float64(horizon)/float64(latency)-1)/2+math.Sqrt(w.least/w.size)/6, 1)
 }
 
 func (w *Window) observe(latency, now time.Duration) {
