@@ -11,6 +11,6 @@ From 1.4.0 every store must also take its folder back, which no test could ask o
 **The golden files** of format 9 were written by release 1.4.0 itself. Its history had nothing that is new in that format, so we first added limits, references, UPTO, BY, DRAWS and a leg of 0 to it.
 That showed that the questions had never been put to a cluster of format 9: one pattern lacked `paid`.
 
-**Cost.** Until `holdout finish-upgrade`, a gateway unpacks each money command to check it, as it did in format 8, and gateways do not share their largest window.
+**Cost.** Until `holdout finish-upgrade`, a gateway unpacks each money command to check it, as it did in format 8, and gateways do not get [equal shares](bug-unequal-shares.md) of a full leader.
 
 Index: running it, and changing it | what waits for format 10, and why format 8 still runs

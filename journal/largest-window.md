@@ -41,6 +41,8 @@ In the model of a machine that runs in bursts, the worst shard of 95 phases had 
 
 ## What is left
 
+[Fair rates](bug-unequal-shares.md) have since replaced this rule.
+
 Reads still do not yield to payments when cores are the limit, and nothing here shortens an overload. After a pause of 5 s at two thirds of the capacity, the backlog alone takes 10 s to clear. [Pinning the reads](bug-window-starves.md#what-is-left) would refuse most of them, and a refusal costs nearly as much as an answer.
 
-Index: availability | a gateway starved beside others that had found a longer horizon, and now follows the largest window
+Index: availability | a gateway starved beside others that had found a longer horizon, and came to follow the largest window

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/format"
+	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/wire"
 )
@@ -37,8 +38,16 @@ func TestAGatewayTellsTheLogsOfLateWritesUnlessTheyMayBeOfAnOlderRelease(t *test
 func TestAGatewayTellsItsLeaderOfItsWindowUnlessThatMayBeOfAnOlderRelease(t *testing.T) {
 	for _, active := range []format.Version{format.Fourth, format.Fifth, format.Sixth} {
 		w := startInFormat(t, active)
+		queue := func(sh *shard) { // a window claims nothing unless its answers have stood in a queue
+			const bytes = 1 << 20
+			window := sh.gates.writes.window
+			window.SetNetworkFloor(time.Millisecond)
+			window.Add(bytes)
+			window.Answered(bytes, sh.now-admission.WriteDelayTarget, sh.now)
+		}
 		told := func() bool {
-			return slices.ContainsFunc(seen[*wire.Hello](w), func(h *wire.Hello) bool { return h.Window.Bytes > 0 && h.Window.Delay > 0 })
+			w.server.shards.each(queue)
+			return slices.ContainsFunc(seen[*wire.Hello](w), func(h *wire.Hello) bool { return h.Claim.Bytes > 0 && h.Claim.Delay > 0 })
 		}
 		enough := len(seen[*wire.Hello](w)) + 10
 		w.await("the next greetings", func() bool {

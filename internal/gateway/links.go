@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/gateway/admission"
+	"holdout/internal/fairshare"
 	"holdout/internal/net/bandwidth"
 	"holdout/internal/resp"
 	"holdout/internal/wire"
@@ -15,19 +15,17 @@ import (
 // greet greets all logs, tries the links to them, and tells the shards if the one to the leader is full.
 func (s *shards) greet(now time.Duration) {
 	var callers wire.Callers
-	var largest admission.Share
+	var claims []fairshare.Claim
 	s.each(func(sh *shard) {
-		callers = callers.And(sh.census.callers)
-		if share := sh.gates.writes.window.Share(); share.Bytes > largest.Bytes {
-			largest = share
-		}
+		callers, claims = callers.And(sh.census.callers), append(claims, sh.gates.writes.window.Claim(sh.now))
 	})
+	s.each(func(sh *shard) { sh.claims = claims })
 
 	late := s.writesAreLate()
 
 	needs, first := map[cluster.Process]uint64{}, s.all[0]
 	first.lock()
-	first.router.Greet(late, callers, wire.Window(largest))
+	first.router.Greet(late, callers, fairshare.Sum(claims))
 	leader := first.router.Leader().Log
 	for _, log := range first.router.HeardLogs() {
 		needs[log] = bandwidth.Need(s.traffic.Rate(), s.layout.Current().Settings.MinLinkRate)

@@ -1,12 +1,13 @@
 package lognode
 
 import (
-	"cmp"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/fairshare"
 	"holdout/internal/lognode/operator"
 	"holdout/internal/voting/quorum"
 	"holdout/internal/wire"
@@ -22,7 +23,7 @@ type hearing struct {
 	unheard    quorum.HostSet
 	writesLate bool
 	callers    wire.Callers
-	window     wire.Window
+	claim      fairshare.Claim
 	until      time.Duration // when the gateway is no longer taken to run
 }
 
@@ -32,7 +33,7 @@ func (a *audience) observe(now time.Duration, gateway cluster.Process, hello *wi
 	if a.gateways == nil {
 		a.gateways = map[cluster.Process]hearing{}
 	}
-	a.gateways[gateway] = hearing{hello.Unheard, hello.WritesLate, hello.Callers, hello.Window, now + operator.GatewaySilence}
+	a.gateways[gateway] = hearing{hello.Unheard, hello.WritesLate, hello.Callers, hello.Claim, now + operator.GatewaySilence}
 }
 
 // callersBeside gives the hosts that use the other gateways.
@@ -47,16 +48,17 @@ func (a *audience) callersBeside(now time.Duration, asker cluster.Process) (all 
 	return all
 }
 
-// largestWindow lets a gateway see that it gets far less than another.
-func (a *audience) largestWindow(now time.Duration) (largest wire.Window) {
+// share divides the leader among the gateways that run.
+func (a *audience) share(now time.Duration) fairshare.Share {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, h := range a.gateways {
-		if now < h.until && cmp.Or(cmp.Compare(h.window.Bytes, largest.Bytes), cmp.Compare(h.window.Delay, largest.Delay)) > 0 {
-			largest = h.window
+	var claims []fairshare.Claim
+	for _, gateway := range slices.Sorted(maps.Keys(a.gateways)) { // sums of floats depend on their order
+		if h := a.gateways[gateway]; now < h.until {
+			claims = append(claims, h.claim)
 		}
 	}
-	return largest
+	return fairshare.Of(claims)
 }
 
 // writesAreLate reports whether some gateway last said so.

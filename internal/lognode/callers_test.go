@@ -2,8 +2,10 @@ package lognode
 
 import (
 	"testing"
+	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/fairshare"
 	"holdout/internal/lognode/operator"
 	"holdout/internal/wire"
 )
@@ -23,15 +25,16 @@ func TestAGatewayIsToldOfTheCallersAtTheOthers(t *testing.T) {
 	}
 }
 
-func TestGatewaysAreToldOfTheLargestWindowOfThoseThatRun(t *testing.T) {
+func TestTheLeaderIsSharedAmongTheGatewaysThatRun(t *testing.T) {
 	var a audience
-	small, large := wire.Window{Bytes: 1 << 10, Delay: 2}, wire.Window{Bytes: 1 << 20, Delay: 1}
-	a.observe(0, "nyc/gateway", &wire.Hello{Window: large})
-	a.observe(1, "den/gateway", &wire.Hello{Window: small})
-	if got := a.largestWindow(1); got != large {
-		t.Errorf("it is %v", got)
+	for i, gateway := range []cluster.Process{"nyc/gateway", "den/gateway", "lax/gateway"} {
+		claim := fairshare.Claim{Bytes: uint64(1000 - 200*i), Delay: time.Second, Wanting: true}
+		a.observe(time.Duration(i), gateway, &wire.Hello{Claim: claim})
 	}
-	if got := a.largestWindow(operator.GatewaySilence); got != small {
-		t.Errorf("once the first has gone silent, it is %v", got)
+	if got := a.share(2); got.Rate != 800 {
+		t.Errorf("it is %+v", got)
+	}
+	if got := a.share(operator.GatewaySilence); got.Rate != 700 {
+		t.Errorf("once the first has gone silent, it is %+v", got)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/fairshare"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
@@ -39,22 +40,19 @@ type Hello struct {
 	PostingRetentionSetting time.Duration
 	// WritesLate says that the writes which it has just answered had waited too long, so copies are to give way. Since format.Fifth.
 	WritesLate bool
-	// Window is the largest of its windows for writes, for its leader only. Since format.Sixth.
-	Window Window
-}
-
-// Window describes a gateway's window for writes: see admission.Share.
-type Window struct {
-	Bytes uint64
-	Delay time.Duration
+	// Claim is that of its windows for writes, for its leader only. Since format.Sixth.
+	Claim fairshare.Claim
 }
 
 func (m *Hello) fields(f *codec.Fields) {
 	codec.IntField(f, 1, &m.RetentionSetting)
 	codec.IntField(f, 2, &m.PostingRetentionSetting)
 	codec.BoolField(f, 3, &m.WritesLate)
-	codec.UintField(f, 4, &m.Window.Bytes)
-	codec.IntField(f, 5, &m.Window.Delay)
+	codec.UintField(f, 4, &m.Claim.Bytes)
+	codec.IntField(f, 5, &m.Claim.Delay)
+	codec.IntField(f, 6, &m.Claim.Peak)
+	codec.IntField(f, 7, &m.Claim.RoundTrip)
+	codec.BoolField(f, 8, &m.Claim.Wanting)
 }
 
 // Callers tells which hosts have lately sent small commands: none, several, or the one whose address has this hash.
@@ -100,8 +98,8 @@ type Standing struct {
 	IDWindow time.Duration
 	// Applied is an index that every working store of every voter has applied, or zero if unknown. Since format.Fifth.
 	Applied logpos.Index
-	// LargestWindow is of all that the gateways have last told. Since format.Sixth.
-	LargestWindow Window
+	// Share is each gateway's, by the claims that they have last made. Since format.Sixth.
+	Share fairshare.Share
 }
 
 func (m *Standing) fields(f *codec.Fields) {
@@ -109,8 +107,9 @@ func (m *Standing) fields(f *codec.Fields) {
 	codec.UintField(f, 2, &m.Reached)
 	codec.IntField(f, 3, &m.IDWindow)
 	codec.UintField(f, 4, &m.Applied)
-	codec.UintField(f, 5, &m.LargestWindow.Bytes)
-	codec.IntField(f, 6, &m.LargestWindow.Delay)
+	codec.UintField(f, 5, &m.Share.Rate)
+	codec.IntField(f, 6, &m.Share.Delay)
+	codec.IntField(f, 7, &m.Share.Peak)
 }
 
 // Roster is the last completed voting set. It decides nothing: gateways recall it

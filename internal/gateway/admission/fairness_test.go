@@ -21,7 +21,7 @@ type leaderModel struct {
 	relay   relay
 }
 
-// relay takes the windows' claims and tells each its fair rate, as the leader does. They greet it in turn, and its answers take 50 ms.
+// relay takes the windows' claims and tells each its share, as the leader does. They greet it in turn, and its answers take 50 ms.
 type relay struct {
 	claims []fairshare.Claim
 	due    []fairshare.Share
@@ -35,9 +35,9 @@ func (r *relay) tick(windows []Window, now time.Duration) {
 		switch (now + time.Duration(i)*37*ms) % (100 * ms) {
 		case 0:
 			r.claims[i] = windows[i].Claim(now)
-			r.due[i] = fairshare.Due(r.claims[i], r.claims)
+			r.due[i] = fairshare.Of(r.claims)
 		case 50 * ms:
-			windows[i].SetFairRate(r.due[i])
+			windows[i].SetShare(r.due[i].Among(r.claims[i : i+1]))
 		}
 	}
 }
@@ -166,11 +166,10 @@ func TestAGatewayThatJoinsALongQueueGetsItsShare(t *testing.T) {
 
 func TestAWindowBehindAQueueOfItsOwnDoesNotFollowTheLargest(t *testing.T) {
 	l, s := &link{capacity: 5, floor: modelFloor}, newSource(Writes, 40)
-	largest := fairshare.Claim{Bytes: 4<<20, RoundTrip: modelFloor, Delay: Writes.Target, Target: Writes.Target}
+	largest := fairshare.Claim{Bytes: 4 << 20, RoundTrip: modelFloor, Delay: Writes.Target, Peak: Writes.Target}
 	run := func(length time.Duration) (worst time.Duration) {
 		for range length / (100 * ms) {
-			claim := s.Claim(l.now)
-			s.SetFairRate(fairshare.Due(claim, []fairshare.Claim{claim, largest}))
+			s.SetShare(fairshare.Of([]fairshare.Claim{s.Claim(l.now), largest}))
 			l.run(100*ms, s)
 			worst = max(worst, l.worst)
 		}

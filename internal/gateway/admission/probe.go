@@ -42,19 +42,26 @@ func (w *Window) Probe(logTime, now time.Duration) {
 	} else if w.Still(now) && w.smoothed < w.Horizon() { // an outage is no reason to hold back its backlog
 		w.promptAt = now
 	}
-	every := time.Duration(1)
-	lat, inh := w.smoothed, w.inherent != 0
-	if EVERY && w.share.Rate != 0 { lat, inh = w.share.Delay+w.Target/2, true }
-	for inh && every < 4 && every*probeEvery < latenciesApart*lat {
-		every *= 2
-	}
-	due := number != p.number && number%every == 0
+	due := number != p.number && number%w.probePeriod() == 0
 	if p.number = number; due && p.limit == 0 && w.pinned == 0 && w.Slow() && (now-w.fullAt < slowFor || w.smoothed > w.Horizon()) {
 		kept := min(max(float64(w.RoundTrip())/float64(w.smoothed), 0.25), 1) // a deeper cut would leave the cluster idle
-		if FAIRP && w.share.Rate != 0 { kept = float64(w.RoundTrip()+w.share.Delay/4)/float64(w.RoundTrip()+w.share.Delay)*0.8 }
 		used := min(float64(w.underWay), w.size)
 		*p = probe{number: number, used: used, limit: max(int(used*kept), 1), beganAt: now, drainedAt: now + min(w.smoothed, probeEvery), from: w.dips.standing(w.smoothed)}
 	}
+}
+
+// probePeriod is in units of probeEvery. Windows that share a queue go by its delay, or one would probe while another takes its room.
+func (w *Window) probePeriod() time.Duration {
+	every, latency := time.Duration(1), w.smoothed
+	if w.fairSize() != 0 {
+		latency = w.share.due.Delay + w.Target/2
+	} else if w.inherent == 0 {
+		return every
+	}
+	for every < 4 && every*probeEvery < latenciesApart*latency {
+		every *= 2
+	}
+	return every
 }
 
 // followProbe ends a probe at the first answer to a command that met none of the earlier queue.
@@ -68,7 +75,7 @@ func (w *Window) followProbe(sentAt, now time.Duration) {
 		if p.limit, p.growsAt, p.inVain = 0, now, latency > p.from*7/8; !p.inVain { // the queue is about to fill again
 			p.growsAt += min(p.from, w.RoundTrip()+mostInherent)
 			w.inherent = min(w.inherent, before*3/4) // some of it may be left, and must not raise the horizon
-			needed := max(1.5*p.used*float64(w.Horizon())/float64(p.from), w.share.fairSize*0.8)
+			needed := max(1.5*p.used*float64(w.Horizon())/float64(p.from), w.fairSize()/mostOfShare)
 			w.size = max(min(w.size, needed), w.least) // it may have had much room to spare
 		}
 	}

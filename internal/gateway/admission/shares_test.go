@@ -30,7 +30,6 @@ type farGateway struct {
 	backlog, answered int
 }
 
-var period = 5*time.Second
 // peakEach is the commands a millisecond that each of six gateways is offered at the peak.
 const peakEach = 25
 
@@ -112,21 +111,23 @@ func inBursts(capacity, shortest, longest int, dice *rand.Rand) func() int {
 	}
 }
 
-// Shares are judged over every 3 s, since a gateway that starves for longer declines cards whatever it gets afterwards.
+// Shares are judged over each period, from 5 s after the leader has become full. Between long stalls, one probe takes seconds.
 func TestThePoorestGatewayOfAFullLeaderGetsHalfOfTheRichestsRate(t *testing.T) {
 	const ample = 20 * peakEach
 	for _, limit := range []struct {
 		name              string
 		shortest, longest int // of the bursts in which the leader works, in milliseconds
-	}{{"its cores", 1, 1}, {"its disk", 100, 100}, {"stores that stutter", 20, 400}} {
+		period            time.Duration
+	}{{"its cores", 1, 1, 5 * time.Second}, {"its disk", 100, 100, 5 * time.Second}, {"stalls", 20, 400, 20 * time.Second}} {
 		for _, capacity := range []int{15, 50, 90, 130} {
 			t.Run(fmt.Sprint(limit.name, " ", capacity), func(t *testing.T) {
 				poorest, used, worst := 100, 0, time.Duration(0)
-				const phases, periods = 8, 8
+				const phases = 8
+				period, periods := limit.period, int(40*time.Second/limit.period)
 				for phase := range phases {
 					c, full := newContinent(4*ms, 20*ms, 40*ms, 42*ms, 70*ms, 140*ms), inBursts(capacity, limit.shortest, limit.longest, rand.New(rand.NewPCG(uint64(phase), 1)))
 					c.run(5*time.Second+time.Duration(phase)*130*ms, steadily(ample))
-					c.run(period, full)
+					c.run(5*time.Second, full)
 					for range periods {
 						c.run(period, full)
 						rates := c.rates()
@@ -137,7 +138,7 @@ func TestThePoorestGatewayOfAFullLeaderGetsHalfOfTheRichestsRate(t *testing.T) {
 					}
 				}
 				used = 100 * used / (phases * periods * capacity * int(period/ms))
-				if t.Logf("the poorest gets %d%% of the richest's rate, all use %d%% of the leader, and the longest queue is %v", poorest, used, worst); poorest < 50 {
+				if t.Logf("the poorest gets %d%% of the richest's rate, all use %d%% of the leader, and the longest queue is %v", poorest, used, worst); poorest < 50 || used < 90 {
 					t.Fail()
 				}
 			})

@@ -187,16 +187,7 @@ func (w *Window) Answered(bytes int, sentAt, now time.Duration) {
 	if w.usedAt < sentAt || w.probe.limit != 0 || sentAt <= w.probe.growsAt {
 		change = min(change, 0)
 	}
-	if MODE == 0 { change = min(max(change, w.lift()), w.cut()) }
-	if MODE == 1 && w.share.fairSize != 0 { 
-		pull := min(max(w.share.fairSize/w.size-1, -0.5), STEP)
-		if !w.share.wanting || w.ownQueue() { pull = min(pull, 0) }
-		change += pull }
-	if MODE == 2 { if w.share.Delay > w.share.H*2 { change = min(change, w.cut()) } else { change = min(max(change, w.lift()), w.cut()) } }
-	if MODE >= 4 { over := w.dips.standing(w.smoothed)-w.RoundTrip(); lim := w.share.H; if MODE == 5 { lim = w.Target }; if MODE == 6 { over = w.share.Delay }
-	  if float64(over) <= K*float64(lim) { change = max(change, w.lift()) }; change = min(change, w.cut()) }
-	if MODE == 3 { common := min((float64(w.RoundTrip()+w.share.H)/float64(w.dips.standing(w.RoundTrip()+w.share.Delay)+1)-1)/2+0.05, 0); change = min(max(change, w.lift()+common), w.cut()) }
-	w.size = max(w.size+change*min(float64(bytes), w.size), w.least)
+	w.size = max(w.size+w.withinShare(change)*min(float64(bytes), w.size), w.least)
 }
 
 // change is by how much of itself the window should change in a round trip.
@@ -217,9 +208,7 @@ func (w *Window) change(latency, now time.Duration) float64 {
 		return 1
 	}
 	// The root favours the smaller windows, so those of all shards and gateways tend to one size.
-	horizon := w.Horizon()
-	if SHT && w.share.Rate != 0 && !w.ownQueue() { horizon = w.RoundTrip()+w.share.H }
-	return min((float64(horizon)/float64(latency)-1)/2+math.Sqrt(w.least/w.size)/6, 1)
+	return min((float64(w.Horizon())/float64(latency)-1)/2+math.Sqrt(w.least/w.size)/6, 1)
 }
 
 func (w *Window) observe(latency, now time.Duration) {

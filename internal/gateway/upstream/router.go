@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"fmt"
+	"holdout/internal/fairshare"
 	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"log/slog"
@@ -156,18 +157,18 @@ func (r *Router) EmptyExpired() {
 }
 
 // Greet asks every log for its status, and tells it whether writes are late. It must be called every HelloEvery.
-func (r *Router) Greet(writesLate bool, callers wire.Callers, window wire.Window) {
+func (r *Router) Greet(writesLate bool, callers wire.Callers, claim fairshare.Claim) {
 	hello := wire.Hello{Unheard: r.logs.unheard(r.now()), Answered: r.Answered()}
 	active := r.Layout.Current().Format
 	if active < format.Sixth {
-		window = wire.Window{}
+		claim = fairshare.Claim{}
 	}
 	hello.WritesLate = writesLate && active >= format.Fifth
 	hello.RetentionSetting, hello.PostingRetentionSetting = r.Layout.Current().RetentionSettings()
 	for _, s := range r.logs {
-		hello.Callers, hello.Window = wire.NoCallers, wire.Window{}
+		hello.Callers, hello.Claim = wire.NoCallers, fairshare.Claim{}
 		if s.log == r.leader.Log {
-			hello.Callers, hello.Window = callers, window
+			hello.Callers, hello.Claim = callers, claim
 		}
 		r.Network.Send(s.log, transport.Control, wire.Encode(&hello))
 	}
