@@ -1,6 +1,6 @@
 # Steady WATCH groups make the payments on their connection fail
 
-**Payments no longer fail. The round trip at each EXEC remains.**
+**Fixed from format 10, by [the last section](#the-second-fix-an-exec-refers-to-its-watch).** The first fix remains for formats 8 and 9.
 
 **Who found it.** An independent model testing the clients' commands.
 
@@ -30,12 +30,35 @@ These options were weighed and not built:
 
 **Cost.** Each such command reads the clock once more. One that was 7.5 to 9.6 s old could still run before, and is now refused if its client keeps its pace. Payments do no more work.
 
-**What is still open.** Such a connection falls seconds behind, and an idle cluster refuses its excess EXECs.
+**What it left.** Such a connection fell seconds behind, and an idle cluster refused its excess EXECs.
 
-**Tests.** `TestWhatStopsTheReaderGivesWayToPaymentsUnlessItsClientIsPatient` fails without the fix. `TestAPaymentBehindAnEXECWaitsForNoWATCH` shows the round trip, and is expected to fail.
+**Tests.** `TestWhatStopsTheReaderGivesWayToPaymentsUnlessItsClientIsPatient` fails without the fix.
 
 ## Larger backlogs
 
-An independent model testing the fix found that it does not hold for these. With 300 groups a second, at least 58 of 900 other payments failed. With 60 groups of 2 KB, payments were over 36 s late. The likely cause is a full socket, which hides how long a command has waited. It also saw EXECs refused after less than 6 s. No fix was attempted, for lack of time. `TestAPaymentBehindAnEXECWaitsForNoWATCH` shows the wait that builds the backlog, but no test has these loads.
+An independent model testing the fix found that it does not hold for these. With 300 groups a second, at least 58 of 900 other payments failed. With 60 groups of 2 KB, payments were over 36 s late. The likely cause is a full socket, which hides how long a command has waited. It also saw EXECs refused after less than 6 s.
 
-Index: availability | steady WATCH groups made the payments on their connection fail; open: they still delay them
+## The second fix: an EXEC refers to its WATCH
+
+The third option was rejected because the leader would have to keep what each WATCH saw across failovers. That guess was wrong. The gateway gets the WATCH's reply anyway, before that of the EXEC. So the leader's memory can be a mere cache.
+
+Each WATCH carries a random token. The executor keeps what the latest saw, under that token and the WATCH's chain. An EXEC whose WATCH is unanswered names the token, and follows through the stream at once. If the leader finds nothing, after a failover or 32,768 later numbers, it defers the EXEC and all behind it. The gateway then sends it again with the WATCH's reply, as before.
+
+The chain is part of the key because a WATCH is a read, which a gateway may take back and repeat. A stray copy that ran later than the answered one would hide a write between the two. Taking back begins a new chain, so the stray copy is never found.
+
+**What failed.** At first every EXEC pulled its WATCH from the read path into the stream. During an outage such an EXEC would end as UNKNOWN, where it used to get nil, and `TestExecFailsIfItsWatchDid` caught that. So a connection that has not written for a second lets its EXEC wait for the WATCH, for up to 0.5 s. Its reader goes on meanwhile.
+
+| one connection, with a payment before each group, on the demo for 10 s | failed commands | median payment | slowest |
+|---|---|---|---|
+| 300 groups a second | 0 | 0.09 s | 0.14 s |
+| 60 groups of 2 KB | 0 | 0.08 s | 0.13 s |
+| 100 groups that only read | 0 | 0.08 s | 0.12 s |
+
+Each is one run on three cores, where a payment alone takes about 0.08 s.
+
+**Cost.** Nine more bytes in each WATCH, and up to 2 MiB at the leader. A WATCH whose deadline passes after its EXEC has left gets UNAVAILABLE, and that EXEC may still run. It does so only if nothing that it watches has changed.
+The reader still waits at an EXEC of over 1 MiB, and at one that changes the connection's settings.
+
+**Tests.** `TestAPaymentBehindAnEXECWaitsForNoWATCH`, `TestWATCHGroupsLeaveWithoutAnyReply`, `TestAnEXECIsSentAgainWithItsRepliesIfTheLeaderHasLostItsWATCH`, `TestPipelinedWATCHGroupsMissNoWriteThroughLossAndChangesOfLeader` and `TestATransactionFollowsAReferenceOnlyToAWATCHOfItsChain`.
+
+Index: availability | steady WATCH groups made the payments on their connection fail, and then late

@@ -31,8 +31,9 @@ type ledger struct {
 	replyIsBrief bool      // the running command is a LOOKUP whose reply is encoded before the next one runs
 	lookedUp     fieldList // the memory of such replies
 
-	report func(fault any) // see Executor.Contain
-	proof  timeProof
+	report  func(fault any) // see Executor.Contain
+	proof   timeProof
+	watches recentWatches
 }
 
 // keepsLedger reports whether the position is of format.Third or later, as all that an executor makes are. A read may not know the format, but every such entry has a retention.

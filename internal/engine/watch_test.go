@@ -3,48 +3,48 @@ package engine
 import (
 	"strings"
 	"testing"
-	"time"
-
-	"holdout/internal/format"
 )
 
-func TestExecFailsExactlyIfAWatchedAccountHasChanged(t *testing.T) {
-	for between, conflicts := range map[string]bool{
-		"TRANSFER t a b 1":                      true,
-		"TRANSFER t c a 1":                      true,
-		"TRANSFER t a b 1; TRANSFER back b a 1": true,
-		"HOLD other a b 1; RELEASE other":       true,
-		"CAPTURE h":                             true,
-		"expiry":                                true,
-		"OPEN new 0":                            true,
-		"SET a 1":                               true,
-		"TRANSFER t c b 1":                      false,
-		"TRANSFER t a b 1 a b 1000":             false,
-		"HOLD h a b 10 EX 1":                    false,
-		"OPEN a 5":                              false,
+func TestATransactionFollowsAReferenceOnlyToAWATCHOfItsChain(t *testing.T) {
+	const token, chain, deferred = 7, 1, "deferred"
+	watch := func(w *world, line string, token int64, chain uint64) {
+		w.execute(mustParse(t, line).WatchingAccounts().WithToken(token).Chained(chain))
+		w.commit()
+	}
+	for name, c := range map[string]struct {
+		between func(*world)
+		want    string
+	}{
+		"nothing":           {func(*world) {}, "[1]"},
+		"another name":      {func(w *world) { w.expect("SET first v", "OK") }, "[1]"},
+		"the key":           {func(w *world) { w.expect("SET a v", "OK") }, "nil"},
+		"the account":       {func(w *world) { w.expect("TRANSFER t a b 1", "9") }, "nil"},
+		"a new leader":      {(*world).failOver, deferred},
+		"a late stray copy": {func(w *world) { w.expect("SET a v", "OK"); watch(w, "WATCH first a", token, chain+1) }, "nil"},
+		"many others": {func(w *world) {
+			for other := range int64(4) {
+				watch(w, "WATCH"+strings.Repeat(" x", MaxWeight), token+1+other, chain)
+			}
+		}, deferred},
 	} {
-		for _, body := range []string{"INCR n", "BALANCE a"} { // run by the leader, and evaluated by a gateway
-			w := newBank(t, format.Oldest)
-			w.expect("OPEN c 100", "1")
-			w.expect("HOLD h a b 10 EX 1", "90")
-			reply := w.do(mustParse(t, "WATCH new a").WatchingAccounts())
-			watches := []Watch{{Key: []byte("c"), Since: w.last.Time}} // from before the upgrade
-			for i, name := range words("new a") {
-				watch, _ := WatchOf(reply, i, name)
-				watches = append(watches, watch)
-			}
-			for line := range strings.SplitSeq(between, "; ") {
-				if line == "expiry" {
-					w.wait(2 * time.Second)
-					w.sweep()
-				} else {
-					w.do(mustParse(t, line))
-				}
-			}
-			got := w.do(Transaction([]Command{mustParse(t, body)}, watches))
-			if (got.Kind == KindNilArray) != conflicts {
-				t.Errorf("after %s, EXEC of %s gives %s", between, body, show(got))
-			}
+		w := newWorld(t)
+		w.expect("OPEN a 10", "1")
+		w.expect("OPEN b 0", "1")
+		w.expect("SET a before", "OK")
+		watch(w, "WATCH first a", token, chain)
+		c.between(w)
+		exec := Transaction([]Command{mustParse(t, "INCR n")}, []Watch{WatchAhead(token, 1, []byte("a"))})
+		if reply := w.execute(exec.Chained(chain + 2)); reply.Kind != KindDeferred {
+			t.Errorf("after %s, another chain got %s", name, show(reply))
+		}
+		reply, got := w.execute(exec.Chained(chain)), deferred
+		if reply.Kind == KindNilArray {
+			got = "nil"
+		} else if reply.Kind != KindDeferred {
+			got = show(reply)
+		}
+		if got != c.want {
+			t.Errorf("after %s: got %s, want %s", name, got, c.want)
 		}
 	}
 }

@@ -77,6 +77,8 @@ func (p *pipeline) giveUp(r *request, reason string) {
 func (p *pipeline) fail(r *request, reason string) {
 	if r.Write && r.Sent {
 		r.Text = resp.AppendError(nil, "UNKNOWN the write may or may not take effect: "+reason)
+	} else if r.Guard != nil && r.Guard.Failed() {
+		r.Text = r.abortedExec()
 	} else {
 		r.Text = resp.AppendError(nil, "UNAVAILABLE "+reason)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/format"
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
@@ -35,14 +36,12 @@ func TestAPaymentBehindAnEXECWaitsForNoWATCH(t *testing.T) {
 	c.send("WATCH k", "MULTI", "INCR k", "EXEC", "TRANSFER t a b 1")
 	var read int // the reader hands over all that it can read at once
 	w.await("the WATCH", func() bool { read = w.server.snapshot().Waiting; return read >= 3 })
-	var seen error
 	if read < 5 {
-		seen = errors.New("the payment is read only after the answer")
+		t.Error("the payment is read only after the answer")
 	}
 	w.release()
 	c.expect("OK", "OK", "QUEUED", "[1]")
 	c.expectSuccess()
-	known.Bug(t, "steady-watches-fail-payments", "only after the answer", seen)
 }
 
 // The first group keeps the reader waiting until all behind it have used most of their deadline.
@@ -54,8 +53,9 @@ func TestWhatStopsTheReaderGivesWayToPaymentsUnlessItsClientIsPatient(t *testing
 	} {
 		for _, keepsPace := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " ", keepsPace), func(t *testing.T) {
-				w := newLedgerWorld(t)
+				w := startInFormat(t, format.Fifth) // in which every EXEC waits for its WATCH
 				c := w.connect()
+				c.send("OPEN a 1000", "OPEN b 0").expect("1", "1")
 				w.awaitWaiting(0)
 				w.direct(holdAnswers)
 				c.send(slices.Concat([]string{"WATCH k", "MULTI", "EXEC"}, obstacle.commands, []string{"TRANSFER t a b 1", "EXISTS n"})...)

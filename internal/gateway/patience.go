@@ -30,7 +30,7 @@ func (p *pipeline) noteServed() {
 	}
 }
 
-// noteRead is for the newest request. Its session may have kept it waiting behind many others, as it does at each EXEC after a WATCH.
+// noteRead is for the newest request. Its session may have kept it waiting behind many others, as it does at each XREAD that blocks.
 func (p *pipeline) noteRead(r *request) {
 	a := &p.patience
 	if p.requests.Len() <= nearFront {

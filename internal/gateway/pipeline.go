@@ -157,7 +157,12 @@ func (p *pipeline) dispatch(r *request) bool {
 	if r.Write && p.join(r) || p.skipPreview(r) {
 		return false
 	}
-	streamed := r.Write || p.decided < p.streamUntil || p.writes > 0 || p.streamed > 0 && p.shard.now-p.lastWrite < returnToReadPath
+	refers := r.Guard != nil && p.refersToWatch(r)
+	if r.Text != nil {
+		return true
+	}
+	streaming := p.decided < p.streamUntil || p.writes > 0 || p.streamed > 0 && p.shard.now-p.lastWrite < returnToReadPath
+	streamed := r.Write || streaming
 	if r.Page != nil && p.owner == nil {
 		p.choosePlaceholder(r, streamed)
 	}
@@ -168,6 +173,8 @@ func (p *pipeline) dispatch(r *request) bool {
 	switch {
 	case p.shedsObstacle(r):
 		return true
+	case refers && (!streaming || !r.Write && !r.FitsLog()):
+		return p.streamWatches(r)
 	case r.StandsIn:
 		return p.decided >= p.heavyUntil && p.sendInStream(r)
 	case r.isScan() && r.Page.Postings == nil && p.owner == nil:
@@ -390,6 +397,9 @@ func (p *pipeline) decide(r *request) bool {
 	}
 	if !r.done {
 		p.fetchPages(r)
+	}
+	if r.Watch != nil {
+		r.answerWatch()
 	}
 	p.decided++
 	p.next = max(p.next, p.decided)

@@ -19,6 +19,9 @@ type Request struct {
 	// It is zero for a page, which its session answers for, and for a message that the client did not ask for.
 	Answers uint64
 
+	Watch *Watch // of a WATCH, which must be answered once it has its place
+	Guard *Guard // of an EXEC
+
 	// render, if set, replaces the plain rendering of the command's reply.
 	Render    func(out []byte, reply engine.Reply) []byte
 	Version   resp.Version
