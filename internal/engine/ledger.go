@@ -187,12 +187,15 @@ type savepoint struct {
 	changes     writeset.Mark
 	block       scribe.Savepoint
 	lastPosting posting.Cursor
+
+	writtenKeys, openedAccounts, changedHolds int
 }
 
 func (m *machine) save(s *savepoint) {
 	m.changes.Save(&s.changes)
 	m.ledger.scribe.Save(&s.block)
 	s.lastPosting = m.lastPosting
+	s.writtenKeys, s.openedAccounts, s.changedHolds = m.writtenKeys.Mark(), m.openedAccounts.Mark(), m.changedHolds.Mark()
 }
 
 func (m *machine) rollBack(to *savepoint) {
@@ -200,6 +203,9 @@ func (m *machine) rollBack(to *savepoint) {
 	if l := m.ledger; l != nil {
 		l.scribe.RollBack(&to.block)
 		m.lastPosting = to.lastPosting
+		m.writtenKeys.RollBack(to.writtenKeys)
+		m.openedAccounts.RollBack(to.openedAccounts)
+		m.changedHolds.RollBack(to.changedHolds)
 	}
 }
 

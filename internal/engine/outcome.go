@@ -178,5 +178,8 @@ func (m *machine) putDecision(key []byte, d *schema.Decision, implied bool) []by
 	}
 	m.noteHoldDue(d.Due())
 	m.store(key, m.record, d.Due(), logentry.Note{Implied: implied, Free: int32(detailBytes)})
+	if d.State.Granted() {
+		m.noteHoldChange(key, d.From, d.State == schema.StateHeld)
+	}
 	return m.record
 }

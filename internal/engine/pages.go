@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/paging"
@@ -16,22 +17,62 @@ func (m *machine) confirmListing(o command.Operation) Reply {
 	if o.Flags.Has(command.FlagAccounts) {
 		recent = &m.openedAccounts
 	}
+	if o.Flags.Has(command.FlagChanges) {
+		return m.changesSince(recent, paging.QuestionOf(o, 0))
+	}
 	m.meter.short = m.meter.short || !recent.LeaveTrue(paging.ListingOf(o), m.now)
 	return OK
 }
 
-func (m *machine) confirmAccount(key []byte, digest int64) Reply {
-	m.meter.short = m.meter.short || schema.AccountDigest(m.read(key)) != digest
-	return OK
+func (m *machine) changesSince(recent *paging.RecentWrites, q paging.Question) Reply {
+	if m.ledger == nil { // only the executor knows
+		return Need{}.Deferral()
+	}
+	return recent.Answer(q, m.now, m.ledger.proof.meetEnd)
+}
+
+// holdsNotedFor is how long the changes of holds are noted after somebody has asked for them. Otherwise that would only slow the executor.
+const holdsNotedFor = time.Minute
+
+func (m *machine) confirmHolds(o command.Operation) Reply {
+	payer := o.Keys.Bytes()
+	digest := schema.AccountDigest(m.read(payer))
+	if !o.Flags.Has(command.FlagChanges) {
+		m.meter.short = m.meter.short || digest != o.Numbers.Number()
+		return OK
+	}
+	m.holdsNotedUntil = m.now.Add(holdsNotedFor)
+	if q := paging.QuestionOf(o, m.hashesOf(payer).Keyed); q.Digest != digest {
+		return m.changesSince(&m.changedHolds, q)
+	}
+	return paging.NoChanges(m.now)
 }
 
 // noteKeyWrite is for every record of a key that is written.
 func (m *machine) noteKeyWrite(key []byte, it schema.Item) {
-	w := paging.RecentWrite{Hash: m.hashesOf(key).Keyed, At: m.now}
+	w := paging.RecentWrite{Hash: m.hashesOf(key).Keyed, At: m.now, EndsAt: it.Changed}
 	if it.Live {
 		w.EndsAt = cmp.Or(it.Deadline.Due(), math.MaxInt64)
 	}
-	m.writtenKeys.Add(w)
+	m.writtenKeys.Add(w, key, nil)
+}
+
+// noteOpening is for every account that is opened.
+func (m *machine) noteOpening(key []byte) {
+	m.openedAccounts.Add(paging.RecentWrite{Hash: m.hashesOf(key).Keyed, At: m.now, EndsAt: math.MaxInt64}, key, nil)
+}
+
+// noteHoldChange follows every write of a hold that has been granted.
+func (m *machine) noteHoldChange(id, payer []byte, open bool) {
+	if m.now > m.holdsNotedUntil {
+		m.changedHolds.After = m.now
+		return
+	}
+	w, record := paging.RecentWrite{Hash: m.secret.Hash(payer), At: m.now}, []byte(nil)
+	if open {
+		w.EndsAt, record = math.MaxInt64, m.changes.RecordAt(m.changes.Overlay.Find(overlayKey(m.secret, id)))
+	}
+	m.changedHolds.Add(w, id, record)
 }
 
 func (m *machine) bookmark(account command.List) Reply {

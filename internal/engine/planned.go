@@ -103,6 +103,7 @@ func (x *Executor) grantPlannedHold(step *plan.Step, id overlay.Link, reply *Rep
 	x.noteHoldDue(deadline.Due())
 	v := x.putHold(id, step, &overlay.Hold{Result: p.From.Available, Deadline: int64(deadline), Number: number, Time: p.Cursor.Time, CountedOn: p.From.Limits.Day})
 	l.scribe.ConcludeDrafts(v, logentry.ItemBytes(int64(deadline))+1)
+	x.notePlannedHold(step)
 	reply.Kind, reply.Int = KindInteger, p.From.Available
 	return true
 }
@@ -133,7 +134,13 @@ func (x *Executor) endPlannedHold(step *plan.Step, id overlay.Link, reply *Reply
 	}
 	v := x.putHold(id, step, &blanks)
 	l.scribe.ConcludeDrafts(v, int(v.Hold().Bytes)) // which is generous enough for its framing
+	x.notePlannedHold(step)
 	return true
+}
+
+func (x *Executor) notePlannedHold(step *plan.Step) {
+	keys := x.table.wanted.Keys
+	x.noteHoldChange(keys[step.Key], keys[step.From.Key], step.Kind == plan.Hold)
 }
 
 func (x *Executor) putHold(id overlay.Link, step *plan.Step, blanks *overlay.Hold) *overlay.Version {

@@ -1,12 +1,10 @@
 package gateway
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -75,9 +73,7 @@ func TestAPaymentThatTouchesNoHoldLeavesHOLDSReadAhead(t *testing.T) {
 	w, c := withPreview(t, "HOLDS a", "TRANSFER second a b 1")
 	w.release()
 	c.expect("999", "[]", "998", "[]", "997")
-	var again error
 	if reads := seen[*wire.Read](w); len(reads) > 2 {
-		again = fmt.Errorf("two HOLDS took %d reads", len(reads))
+		t.Errorf("two HOLDS took %d reads", len(reads))
 	}
-	known.Bug(t, "holds-are-refused-on-an-idle-cluster", "two HOLDS took", again)
 }

@@ -20,7 +20,7 @@ import (
 //     so the later commands go on meanwhile.
 //   - A scan is no snapshot. It begins once all before it have taken effect, and nothing behind it leaves
 //     before it has ended. Its pages may be from any position until then, so a command that left sooner could show an older state.
-//     previews.go spares a connection that wait while no key of its pages comes or goes.
+//     previews.go spares most scans that wait.
 //   - Among writes, HOLDS counts as a scan, since no bookmark tells which holds were open. It is one page, so among reads it is a read.
 
 func (r *request) isScan() bool {
@@ -33,17 +33,19 @@ func (p *pipeline) choosePlaceholder(r *request, streamed bool) {
 		p.dropPreview(r)
 	}
 	wanted := r.preview != nil || streamed
-	if wanted == r.StandsIn {
+	if wanted == r.StandsIn && (r.preview == nil || r.Price.Bytes > 0) { // a confirmation that was taken back may need more room
 		return
 	}
 	if r.StandsIn, r.Price = wanted, (admission.Price{}); r.preview != nil {
-		r.Command = r.preview.listing.Confirmation(r.Page.Accounts)
+		r.Command = p.confirmation(r)
 	} else if r.isScan() {
 		r.Command = engine.Constant(engine.OK)
 	} else {
 		r.Command = paging.AskBookmark(r.Page.Postings.Account)
 	}
 }
+
+var refusalMalformed = resp.AppendError(nil, "UNAVAILABLE the leader's answer is malformed")
 
 // takePlace takes the reply to a placeholder.
 func (r *request) takePlace(reply *engine.Reply) {
@@ -55,7 +57,7 @@ func (r *request) takePlace(reply *engine.Reply) {
 		r.placed = true
 		r.Page.Postings.SetBookmark(bookmark)
 	} else {
-		r.Text, r.done = resp.AppendError(nil, "UNAVAILABLE the leader's answer is malformed"), true
+		r.Text, r.done = refusalMalformed, true
 	}
 }
 
@@ -144,7 +146,7 @@ func (p *pipeline) original(r *request) *request {
 // passReply leaves an empty text in the copy, so that it is not taken back with those before it.
 func (p *pipeline) passReply(r *request, reply *engine.Reply) {
 	if r.preview != nil {
-		p.owner.keepPreview(r.preview, reply, r.Page.Listing)
+		p.owner.keepPreview(r.preview, reply, r.Page)
 	} else if original := p.original(r); original != nil {
 		p.owner.keepReply(original, reply)
 	}

@@ -333,7 +333,7 @@ func (p *pipeline) complete(r *request, reply *engine.Reply) {
 		p.rewind() // a read can be had again when the client is ready for it
 		return
 	case r.StandsIn && r.preview != nil && reply.Kind != engine.KindError:
-		p.confirmPreview(r)
+		p.confirmPreview(r, reply)
 	case r.StandsIn:
 		r.takePlace(reply)
 	case p.owner != nil:
@@ -415,7 +415,9 @@ func (p *pipeline) answer(r *request) {
 		if p.noteAnswer(r); r.Text == nil {
 			p.shard.timeAnswer(r)
 		}
-		p.dropReply(r)
+		if p.dropReply(r); r.preview != nil {
+			p.leavePreview(r)
+		}
 		p.hold(-r.Memory())
 		p.shard.waiting -= r.Commands()
 	}

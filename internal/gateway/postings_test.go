@@ -56,6 +56,7 @@ func (w *world) fetchPostings(m *wire.Read) {
 		if payer := schema.PayerOfHold(key, record); schema.IsOpenHold(key, record) && string(payer) == string(q.Account) {
 			answer.Keys, answer.Values = [][]byte{key}, [][]byte{record}
 		}
+		answer.Time = w.history.times[at]
 		page.Spans, page.Numbers = nil, []uint64{uint64(schema.AccountDigest(w.history.at(at, q.Account)))}
 		if w.history.at(at, q.Account) == nil {
 			page.Status = wire.PageNoAccount

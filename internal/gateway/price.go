@@ -100,7 +100,7 @@ func (p *pipeline) waitsForShare() bool {
 // In a stream those are of its chain, so none of them will run. r is nil if it has been given up.
 func (p *pipeline) deferred(r *request, need engine.Need) {
 	if r != nil && r.preview != nil {
-		p.dropPreviews(p.decided)
+		p.deferPreview(r, need)
 	} else if r != nil && need.Total > 0 {
 		r.Need, p.usesLongNames = need, p.usesLongNames || r.Cost.Holds > 0
 		p.lengths.NoteDeferral(&r.Call, p.shard.now)

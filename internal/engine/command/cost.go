@@ -30,7 +30,7 @@ type Cost struct {
 // Cost takes time in proportion to the number of keys.
 func (c Command) Cost() Cost {
 	cost := Cost{Fixed: c.Size()}
-	if code := c.Code(); code.OfMoney() && code != OpPostRefund { // these have no surcharge and read no value, so they need not be unpacked
+	if code := c.Code(); code.OfMoney() && code != OpPostRefund && code != OpSameAccount { // these have no surcharge and read no value, so they need not be unpacked
 		cost.Fixed, cost.Holds = cost.Fixed+costOfKeys(ListAt(c.Body[2:]).Left), code.holdsUsed()
 		return cost
 	}
@@ -100,6 +100,9 @@ func (c Command) HasScript() (has bool) {
 // HugeWriteBytes is the most that a command may put into the log without counting as huge. It has room for the longest value.
 const HugeWriteBytes = MaxValueBytes + 64<<10
 
+// MostChangeBytes is the most that a command with FlagChanges may ask for.
+const MostChangeBytes = 48 << 10
+
 // ScriptsMayBeHuge reports whether the scripts of c may log more than HugeWriteBytes beyond the command's own size.
 // A script is paid for by what it might spend, which says little about that. So from format.Fourth it takes the highest limit.
 func (c *Command) ScriptsMayBeHuge() bool { return c.ValueLimit() == MaxValueBytes }
@@ -109,6 +112,10 @@ func (o Operation) surcharge() int {
 	switch o.Code {
 	case OpSetRange:
 		return int(o.Numbers.Number()) // it may have to write so many zeros first
+	case OpUnchanged, OpSameAccount:
+		if o.Flags.Has(FlagChanges) {
+			return int(o.Numbers.Number()) // its reply may be so long
+		}
 	case OpIncrByFloat:
 		return floatCost
 	case OpEval:

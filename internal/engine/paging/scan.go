@@ -103,15 +103,28 @@ func (s Scan) Memory() int {
 // Reply answers the SCAN from a page of stored keys and their records, read at
 // a position whose time is now. next is the cursor of the page after it.
 func (s Scan) Reply(next uint64, keys, records [][]byte, now logclock.Time) command.Reply {
-	var names []command.Reply
+	var wanted [][]byte
 	for i, key := range keys {
 		name, live := schema.LiveKey(key, records[i], now)
 		if s.Accounts {
 			name, live = bytes.CutPrefix(key, []byte{command.NamespaceAccount})
 		}
-		if live && !s.nothing && (s.pattern == nil || s.pattern.Matches(name)) {
-			names = append(names, command.Bulk(name))
+		if live && s.wants(name) {
+			wanted = append(wanted, key)
 		}
+	}
+	return ScanReply(next, wanted)
+}
+
+func (s *Scan) wants(name []byte) bool {
+	return !s.nothing && (s.pattern == nil || s.pattern.Matches(name))
+}
+
+// ScanReply lists some stored keys by their names.
+func ScanReply(next uint64, keys [][]byte) command.Reply {
+	var names []command.Reply
+	for _, key := range keys {
+		names = append(names, command.Bulk(key[1:]))
 	}
 	return command.Array(command.Bulk(strconv.AppendUint(nil, next, 10)), command.Array(names...))
 }

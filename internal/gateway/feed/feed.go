@@ -109,6 +109,7 @@ func (f *Feed) direct(c Command, client Client) *upstream.PostingQuery {
 	}
 	if q.OfThePresent = c.verb == verbHolds; q.OfThePresent {
 		q.Question = sha256.Sum256(fmt.Appendf(nil, "holds %d %d %q %q", version, c.count, c.account, c.afterID))
+		q.Ahead = c.holdsAhead(version)
 	}
 	q.Begin = func() upstream.PostingReader {
 		if c.verb == verbLength || c.verb == verbInfo || c.verb == verbBounds {

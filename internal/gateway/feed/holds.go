@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/paging"
 	"holdout/internal/engine/schema"
+	"holdout/internal/gateway/upstream"
 	"holdout/internal/resp"
 	"holdout/internal/wire"
 )
@@ -48,15 +51,35 @@ func parseHolds(account []byte, options [][]byte) (c Command, err error) {
 type holdsReader struct {
 	Command
 	version resp.Version
+	spare   int // how many more it asks for than the reply needs
 	text    []byte
+
+	// These are only for a revision, and so are kept only with a spare.
+	holds     []openHold
+	times     engine.Times
+	revisable bool
+}
+
+type openHold struct{ key, item []byte }
+
+// spareHolds may end while a page that was read ahead waits for its turn, and the reply is still as long as it should be.
+const spareHolds = 100
+
+// holdsAhead is the query for reading a HOLDS ahead.
+func (c Command) holdsAhead(version resp.Version) *upstream.PostingQuery {
+	limit := c.count + spareHolds
+	return &upstream.PostingQuery{
+		Expected: limit * statementCost, Heavy: limit > upstream.LightPostings, Account: c.account, OfThePresent: true,
+		Begin: func() upstream.PostingReader { return &holdsReader{Command: c, version: version, spare: spareHolds} },
+	}
 }
 
 func (r *holdsReader) Query() wire.PostingQuery {
-	return wire.PostingQuery{Limit: r.count, Account: r.account, Holds: true, After: r.afterID}
+	return wire.PostingQuery{Limit: r.count + r.spare, Account: r.account, Holds: true, After: r.afterID}
 }
 
 func (r *holdsReader) Add(answer *wire.Fetched) (done bool, err error) {
-	if answer.Postings == nil || len(answer.Keys) > r.count || !schema.AllSound(answer.Keys, answer.Values) {
+	if answer.Postings == nil || len(answer.Keys) > r.count+r.spare || !schema.AllSound(answer.Keys, answer.Values) {
 		return false, errMalformedHolds
 	}
 	if answer.Postings.Status != wire.PageOK {
@@ -66,21 +89,68 @@ func (r *holdsReader) Add(answer *wire.Fetched) (done bool, err error) {
 		}
 		return true, err
 	}
-	var items []byte
-	taken, last := 0, r.afterID
+	r.times = answer.Times
+	holds, last := make([]openHold, len(answer.Keys)), r.afterID
 	for i, key := range answer.Keys {
-		record := answer.Values[i]
-		if payer := schema.PayerOfHold(key, record); !schema.IsOpenHold(key, record) || !bytes.Equal(payer, r.account) || bytes.Compare(key, last) <= 0 {
+		if !r.isOwn(key, answer.Values[i]) || bytes.Compare(key, last) <= 0 {
 			return false, errMalformedHolds
 		}
-		longer := r.version.AppendReply(items, engine.OpenHoldReply(key, record, answer.Times))
-		if headingBytes+len(longer) > maxReplyBytes {
-			break
-		}
-		items, taken, last = longer, taken+1, key
+		holds[i], last = r.describe(key, answer.Values[i]), key
 	}
-	r.text = append(append(strconv.AppendInt([]byte{'*'}, int64(taken), 10), "\r\n"...), items...)
+	if r.text, r.revisable = r.render(holds), r.spare > 0 && !answer.Postings.More; r.revisable {
+		r.holds = holds
+	}
 	return true, nil
 }
 
+func (r *holdsReader) isOwn(key, record []byte) bool {
+	return schema.IsOpenHold(key, record) && bytes.Equal(schema.PayerOfHold(key, record), r.account)
+}
+
+func (r *holdsReader) describe(key, record []byte) openHold {
+	return openHold{bytes.Clone(key), r.version.AppendReply(nil, engine.OpenHoldReply(key, record, r.times))}
+}
+
+// render lists as many of the first holds as are wanted, and fit.
+func (r *holdsReader) render(holds []openHold) []byte {
+	taken, size := 0, headingBytes
+	for ; taken < min(len(holds), r.count) && size+len(holds[taken].item) <= maxReplyBytes; taken++ {
+		size += len(holds[taken].item)
+	}
+	text := append(strconv.AppendInt(append(make([]byte, 0, size), '*'), int64(taken), 10), "\r\n"...)
+	for _, h := range holds[:taken] {
+		text = append(text, h.item...)
+	}
+	return text
+}
+
 func (r *holdsReader) Reply() []byte { return r.text }
+
+func (r *holdsReader) Page() (paging.HoldsPage, bool) {
+	page := paging.HoldsPage{At: r.times.Time, After: r.afterID, Spare: r.spare}
+	for _, h := range r.holds {
+		page.Bytes += len(h.key) + len(h.item)
+	}
+	if len(r.holds) == r.count+r.spare {
+		page.Last = r.holds[len(r.holds)-1].key
+	}
+	return page, r.revisable
+}
+
+// Revise leaves the reader as it is, since equal commands share it.
+func (r *holdsReader) Revise(_ *paging.Listing, changes paging.Changes) (reply []byte, ok bool) {
+	holds := slices.Clone(r.holds)
+	for _, c := range changes.List {
+		at, listed := slices.BinarySearchFunc(holds, c.Key, func(h openHold, key []byte) int { return bytes.Compare(h.key, key) })
+		if listed {
+			holds = slices.Delete(holds, at, at+1)
+		}
+		if c.Exists && !schema.AllSound([][]byte{c.Key}, [][]byte{c.Record}) {
+			return nil, false
+		}
+		if c.Exists && r.isOwn(c.Key, c.Record) { // the leader knows payers only by their hashes
+			holds = slices.Insert(holds, at, r.describe(c.Key, c.Record))
+		}
+	}
+	return r.render(holds), true
+}

@@ -55,7 +55,7 @@ func (s scanner) count(from uint64, before sample) *upstream.PageQuery {
 	if int(before.keys)+before.dead < fewKeys {
 		options.Count = fewKeys
 	}
-	return s.query(from, options, func(page *wire.Fetched) (*upstream.PageQuery, engine.Reply) {
+	q := s.query(from, options, func(page *wire.Fetched) (*upstream.PageQuery, engine.Reply) {
 		keys, expiring, valueBytes := paging.CountKeys(page.Keys, page.Values, page.Time)
 		count := keyCount{before.keys + keys, before.expiring + expiring}
 		if page.Next != 0 {
@@ -63,8 +63,7 @@ func (s scanner) count(from uint64, before sample) *upstream.PageQuery {
 			if seen.keys <= SampleKeys && seen.bytes <= sampleBytes && seen.pagesLeft > 0 {
 				return s.count(page.Next, seen), engine.Reply{}
 			}
-			scale := math.MaxUint64 / float64(page.Next)
-			count = keyCount{int64(float64(count.keys) * scale), int64(float64(count.expiring) * scale)}
+			count = keyCount{estimate(count.keys, page.Next), estimate(count.expiring, page.Next)}
 		}
 		counts := &s.service.keyCounts
 		counts.mutex.Lock()
@@ -72,6 +71,19 @@ func (s scanner) count(from uint64, before sample) *upstream.PageQuery {
 		counts.latest = count
 		return nil, engine.Integer(count.keys)
 	})
+	q.Revise = func(l *paging.Listing, c paging.Changes) ([]byte, bool) {
+		count, _ := l.KeysAfter(c)
+		return s.version.AppendReply(nil, engine.Integer(estimate(int64(count), l.Next))), true
+	}
+	return q
+}
+
+// estimate is the number of all keys, if so many have a hash below next. That is zero for the end.
+func estimate(count int64, next uint64) int64 {
+	if next == 0 {
+		return count
+	}
+	return int64(float64(count) * (math.MaxUint64 / float64(next)))
 }
 
 // recentKeyCount may take a sample first, but only for one of the gateway's clients in each sampleLife.

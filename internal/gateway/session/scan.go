@@ -1,6 +1,8 @@
 package session
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"holdout/internal/engine/paging"
 	"holdout/internal/engine/reach"
 	"holdout/internal/gateway/upstream"
+	"holdout/internal/keyhash"
 	"holdout/internal/resp"
 	"holdout/internal/wire"
 )
@@ -97,12 +100,50 @@ func (s scanner) query(from uint64, options paging.Scan, step func(*wire.Fetched
 }
 
 func (s scanner) list(from uint64, options paging.Scan, pagesLeft int) *upstream.PageQuery {
-	return s.query(from, options, func(page *wire.Fetched) (*upstream.PageQuery, engine.Reply) {
+	q := s.query(from, options, func(page *wire.Fetched) (*upstream.PageQuery, engine.Reply) {
 		if pagesLeft > 1 && len(page.Keys) == 0 && page.Next != 0 {
 			return s.list(page.Next, options, pagesLeft-1), engine.Reply{}
 		}
 		return nil, options.Reply(page.Next>>wire.ScanSlackBits, page.Keys, page.Values, page.Time)
 	})
+	q.Options, q.Revise = &options, func(l *paging.Listing, c paging.Changes) ([]byte, bool) {
+		var keys [][]byte
+		next := l.Next
+		if options.Accounts {
+			keys, next = accountsAfter(l, c, from, s.service.Config.Layout.Current().HashSecret)
+		} else {
+			_, keys = l.KeysAfter(c)
+		}
+		return s.version.AppendReply(nil, paging.ScanReply(next>>wire.ScanSlackBits, keys)), true
+	}
+	return q
+}
+
+// accountsAfter revises a listing of accounts whose last page began at from. It gives its keys, and where the next page begins.
+//
+// Within a partition accounts are in the order of their names, and a cursor is the hash of the next one. So nobody can tell whether
+// a new account that follows the page's last is before that cursor. The page then ends one account sooner, and the next has them both.
+func accountsAfter(l *paging.Listing, c paging.Changes, from uint64, secret keyhash.Secret) (keys [][]byte, next uint64) {
+	compare := func(a, b []byte) int {
+		return cmp.Or(cmp.Compare(cluster.PartitionOf(secret, a), cluster.PartitionOf(secret, b)), bytes.Compare(a, b))
+	}
+	cursorOf := func(key []byte) uint64 { return secret.Hash(key) >> wire.ScanSlackBits << wire.ScanSlackBits }
+	beginsWithin := l.FirstKey != nil && cursorOf(l.FirstKey) == from
+	endsWithin := l.LastKey != nil && l.Next != cluster.PartitionOfHash(l.Next).FirstHash()
+	keys, next = slices.Clone(l.Keys), l.Next
+	for _, opened := range c.List {
+		switch at, listed := slices.BinarySearchFunc(keys, opened.Key, compare); {
+		case beginsWithin && compare(opened.Key, l.FirstKey) < 0:
+		case endsWithin && compare(opened.Key, l.LastKey) > 0:
+			next = cursorOf(l.LastKey)
+		case !listed && l.Wants(opened.Key):
+			keys = slices.Insert(keys, at, opened.Key)
+		}
+	}
+	if n := len(keys); next != l.Next && n > 0 && bytes.Equal(keys[n-1], l.LastKey) {
+		keys = keys[:n-1]
+	}
+	return keys, next
 }
 
 // cutBeforeRulings ends a page of a scan before it enters a partition whose copies differ. A store goes on

@@ -21,6 +21,10 @@ type PageQuery struct {
 	Question [sha256.Size]byte
 	// Listing covers the earlier pages of the scan, and this one too once it has given the reply.
 	Listing paging.Listing
+	// Revise gives the reply again after some changes, from the last query's Listing if that is revisable. It reports false if they are malformed.
+	Revise func(*paging.Listing, paging.Changes) (reply []byte, ok bool)
+	// Options are those of a SCAN or ACCOUNTS, and nil for a count.
+	Options *paging.Scan
 	// InLog means that the log confirms the scan, by a command that has been released or by the Confirmation of its Listing.
 	InLog bool
 
@@ -36,7 +40,7 @@ func (q *PageQuery) confirmedByLog() bool {
 
 // pageOf describes the answer to a scan. Accounts are in the order of their hashes only from one partition to the next.
 func pageOf(scan wire.Scan, answer *wire.Fetched) paging.Page {
-	p := paging.Page{Keys: answer.Keys, Records: answer.Values, First: scan.From, Last: answer.Next - 1, At: answer.Time} // the end is zero, and wraps
+	p := paging.Page{Keys: answer.Keys, Records: answer.Values, First: scan.From, Last: answer.Next - 1, Next: answer.Next, At: answer.Time} // the end is zero, and wraps
 	if scan.Accounts {
 		p.First, p.Last = cluster.PartitionOfHash(p.First).FirstHash(), (cluster.PartitionOfHash(p.Last)+1).FirstHash()-1
 	}
@@ -62,6 +66,8 @@ type PostingQuery struct {
 	// OfThePresent says that its answer can change, so that no bookmark serves. Among writes it keeps its place as a scan does.
 	OfThePresent bool
 	Question     [sha256.Size]byte // of such a query: see PageQuery
+	// Ahead is such a query as it is read ahead, with a RevisableReader.
+	Ahead *PostingQuery
 
 	epoch uint32 // of the handle for which Reader was begun
 	pages int    // that Reader has had
@@ -77,17 +83,28 @@ type PostingReader interface {
 	Reply() []byte
 }
 
+// RevisableReader is a PostingReader whose reply can follow later changes.
+type RevisableReader interface {
+	// Page reports false if the reply cannot.
+	Page() (paging.HoldsPage, bool)
+	Revise(*paging.Listing, paging.Changes) (reply []byte, ok bool)
+}
+
 // Call returns a call that asks the query.
 func (q *PostingQuery) Call() Call {
 	return Call{Page: &PageQuery{Postings: q, Question: q.Question}, Cost: engine.Cost{Fixed: engine.CommandCost + q.Fixed}}
 }
 
-// Copy is a query that asks the same, and shares nothing that changes.
-func (q *PageQuery) Copy() *PageQuery {
+// Ahead is a query that asks the same before its turn, and shares nothing that changes.
+func (q *PageQuery) Ahead(revisable bool) *PageQuery {
 	copied := *q
-	if q.Postings != nil {
+	if copied.InLog = true; q.Postings != nil {
 		copied.Postings = new(*q.Postings)
-		copied.Postings.Reader = nil
+		if copied.Postings.Reader = nil; revisable {
+			*copied.Postings = *q.Postings.Ahead
+		}
+	} else if revisable {
+		copied.Listing = paging.Revisable(q.Options)
 	}
 	return &copied
 }
@@ -179,6 +196,11 @@ func (s *Reads) evaluatePostings(a *attempt) {
 			}
 			if query.Holds {
 				c.Page.Listing = listingOfHolds(query.Account, answer.Postings)
+			}
+			if r, ok := reader.(RevisableReader); ok {
+				if page, ok := r.Page(); ok {
+					c.Page.Listing, c.Page.Revise = c.Page.Listing.WithHolds(page), r.Revise
+				}
 			}
 			if done {
 				t.Connection.Complete(&t, new(engine.Bulk(text)))
