@@ -48,7 +48,8 @@ func (m *machine) findCited(r *refund, original *schema.Decision) (_ *posting.De
 
 // commandOf gives a block with the postings of the command that made one, or nil if that is not kept.
 func (m *machine) commandOf(number uint64) (postings []byte, inStores bool, undecided *Reply) {
-	record := m.read(reach.CitationKey(number, m.meter.limit))
+	source := m.sourceOf(number)
+	record := m.read(source.Key)
 	if record == nil || number > m.lastPosting.Number {
 		return nil, false, nil
 	}
@@ -60,13 +61,25 @@ func (m *machine) commandOf(number uint64) (postings []byte, inStores bool, unde
 		c.Command = m.unstoredBlock(number, c.Newest)
 		c.Bytes = len(c.Command)
 	}
-	if c.Bytes > schema.LargeBlockBytes && !m.meter.admitsOriginal(min(c.Bytes, MaxValueBytes)) || len(c.Command) == 0 {
+	admitted := c.Bytes <= schema.LargeBlockBytes || m.meter.admitsOriginal(min(c.Bytes, MaxValueBytes))
+	if source.TooMuch {
+		return nil, false, &ReplyTooLarge
+	} else if !admitted || len(c.Command) == 0 {
 		return nil, false, &replyCitedTooSoon // unless the command is deferred, for its limit
 	}
 	if !inStores {
 		c.Command = posting.CommandOf(c.Command, number)
 	}
 	return c.Command, inStores, nil
+}
+
+// sourceOf tells which record has a posting that the running command cites.
+func (m *machine) sourceOf(number uint64) reach.Source {
+	if m.meter.sources == nil {
+		m.meter.sources = map[uint64]reach.Source{}
+		reach.Citations(Command{Body: m.meter.body}.Limited(m.meter.limit), m.view, func(number uint64, s reach.Source) { m.meter.sources[number] = s })
+	}
+	return m.meter.sources[number]
 }
 
 // unstoredBlock gives the block of a posting that follows the newest which a store had. The overlay has each such block, under its first number.

@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/codec"
+	"holdout/internal/engine/reach"
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 	"holdout/internal/posting/stored"
 )
 
@@ -171,11 +172,92 @@ func TestAScriptFetchesACommandOnceForAllItsCursors(t *testing.T) {
 	if one < legs {
 		t.Fatalf("one cursor fetches %d bytes, which cannot be the payroll", one)
 	}
-	var seen error
 	if all > 10*one {
-		seen = fmt.Errorf("%d cursors fetch the payroll %d times", cursors, all/one)
+		t.Errorf("%d cursors fetch the payroll %d times", cursors, all/one)
 	}
-	known.Bug(t, "one-script-holds-up-all-large-writes", "fetch the payroll", seen)
+}
+
+// Its cursors lead into short payments and into payrolls of one length that lie side by side.
+func TestAMULTIOfScriptsAndRefundsSharesItsFetchesOfLongCommands(t *testing.T) {
+	const payrolls, legs = 6, 200
+	for _, prepared := range []bool{false, true} {
+		l := newPlanningLeader(t)
+		l.x.RaisePostingRetention(testPostingRetention)
+		var parts []Command
+		refund := func(original string, back uint64) {
+			last := l.last.LastPosting()
+			line := fmt.Sprint("POST r", len(parts), " REFUND ", original, " AT ", last.Time, "-", last.Number-back, " LEGS b a 1")
+			c := mustParse(t, line)
+			if len(parts)%2 == 0 {
+				c, _ = Script([]byte(line), words(fmt.Sprint("a b ", original, " r", len(parts))), nil, false)
+			}
+			parts = append(parts, c)
+		}
+		for n := range payrolls {
+			id := fmt.Sprint("payroll", n)
+			l.expectCode("", "POST "+id+" LEGS"+strings.Repeat(" a b 1", legs))
+			for back := uint64(0); back < legs; back += legs/10 - 1 {
+				refund(id, back)
+			}
+			if n%3 == 0 {
+				l.expectCode("", "TRANSFER short"+id+" a b 1")
+				refund("short"+id, 0)
+			}
+		}
+		l.wait(2 * testRetention)
+		l.dropForgotten()
+		multi := Transaction(parts, nil).By(nil, format.Sixth)
+		b := Batch{Stream: l.x.Register(), Number: 1, Commands: []Command{multi}}
+		l.commit()
+		var view View = l.x
+		table, long := b.Prepare(l.x.secret), 0
+		if prepared {
+			view = table
+		}
+		for keys := MissingForBatch(b, view); len(keys) > 0; keys = MissingForBatch(b, view) {
+			for _, key := range keys {
+				l.fetched[string(key)] = l.answer(key)
+				if table.Set(table.Want(key), l.answer(key)); key[0] == stored.CitationNamespace && len(l.answer(key)) > legs {
+					long++
+				}
+			}
+		}
+		if prepared {
+			table.Plan()
+			l.x.Show(table)
+		}
+		replies, _ := l.x.RunBatch(b)
+		if len(replies[0].Items) != len(parts) || strings.Contains(show(replies[0]), "-ERR") || strings.Count(show(replies[0]), "cursor") != len(parts) {
+			t.Errorf("the refunds got %.400s", show(replies[0]))
+		}
+		if long < payrolls || long > 2*payrolls { // a wrong guess of where one ends costs a copy
+			t.Errorf("%d payrolls were fetched %d times", payrolls, long)
+		}
+	}
+}
+
+func TestAScriptFetchesNoMoreOriginalsThanAMULTIMayRead(t *testing.T) {
+	const cursors = 200
+	var cited string
+	for i := range cursors {
+		cited += fmt.Sprint(" 1800000000000-", (i+1)*1_000_000)
+	}
+	script, _ := Script([]byte("REFUND"), words(strings.Repeat("r ", cursors)), words(cited), false)
+	asked, refused := 0, 0
+	reach.Citations(script, func(key []byte) ([]byte, bool) {
+		if _, most, _ := stored.ParseCitationKey(key); most >= MaxValueBytes {
+			asked++
+			return nil, false
+		}
+		return codec.AppendUint(codec.AppendUint(nil, 1), MaxValueBytes), true
+	}, func(_ uint64, s reach.Source) {
+		if s.TooMuch {
+			refused++
+		}
+	})
+	if asked > 1+MaxBytes/MaxValueBytes || asked+refused != cursors {
+		t.Errorf("%d commands of 1 MiB are fetched, and %d refused", asked, refused)
+	}
 }
 
 func TestAResentRefundFindsItsOriginalUnderANewCursor(t *testing.T) {

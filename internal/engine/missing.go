@@ -154,9 +154,16 @@ func (s *shortfall) command(c *Command) {
 			return
 		}
 	}
+	if s.part(c) {
+		reach.Citations(*c, s.need, func(uint64, reach.Source) {})
+	}
+}
+
+// part is for a command or a part of one. It leaves out the postings that it cites, and reports whether there are any.
+func (s *shortfall) part(c *Command) (cites bool) {
 	o := command.Operation{Code: c.Code(), Flags: command.Flags(c.Body[1]), Keys: command.ListAt(c.Body[2:])} // the rest is seldom needed
 	if o.Code == command.OpMSet || (o.Code == command.OpSet || o.Code == command.OpSetEx) && !o.Flags.Has(setReads) {
-		return
+		return false
 	}
 	for i := 0; o.Keys.Left > 0; i++ {
 		key := o.Keys.Bytes()
@@ -167,16 +174,10 @@ func (s *shortfall) command(c *Command) {
 			s.need(sibling)
 		}
 	}
-	if reach.MayRefund(o.Code) && o.Flags.Has(command.FlagAt) {
-		whole := c.Unpack()
-		for number := range whole.Cited {
-			record, _ := s.need(reach.CitationKey(number, c.ValueLimit()))
-			reach.FollowCitation(record, func(named []byte) { s.need(named) })
-		}
-	}
 	if o.Code == command.OpExec {
 		for parts := c.Unpack().Values; parts.Left > 0; {
-			s.command(new(Command{Body: parts.Bytes()}.Limited(c.ValueLimit())))
+			cites = s.part(new(Command{Body: parts.Bytes()}.Limited(c.ValueLimit()))) || cites
 		}
 	}
+	return cites || reach.MayRefund(o.Code) && o.Flags.Has(command.FlagAt)
 }

@@ -98,6 +98,7 @@ func (t *Table) follow(c *Command, p *preparedCommand) {
 	code := c.Code()
 	if code != command.OpCapture && code != command.OpRelease && code != command.OpLookup {
 		t.listNeeded(c, p)
+		p.followed = p.followed && !t.lacksAnyOf(p, stored.CitationNamespace) // one citation can lead to another
 		return
 	}
 	id := t.needed[p.firstKey] // these name nothing else, so it need not be looked for again
@@ -108,8 +109,12 @@ func (t *Table) follow(c *Command, p *preparedCommand) {
 
 // canFollow reports whether the table has each record by which a command may need further keys.
 func (t *Table) canFollow(p *preparedCommand) bool {
-	return !slices.ContainsFunc(t.needed[p.firstKey:p.endKey], func(number uint32) bool {
-		return !t.fetched[number] && (t.wanted.Keys[number][0] == NamespaceID || t.wanted.Keys[number][0] == stored.CitationNamespace)
+	return !t.lacksAnyOf(p, NamespaceID) && !t.lacksAnyOf(p, stored.CitationNamespace)
+}
+
+func (t *Table) lacksAnyOf(p *preparedCommand, namespace byte) bool {
+	return slices.ContainsFunc(t.needed[p.firstKey:p.endKey], func(number uint32) bool {
+		return !t.fetched[number] && t.wanted.Keys[number][0] == namespace
 	})
 }
 

@@ -11,14 +11,13 @@ import (
 // Only the records that schema.Kinds calls frozen count.
 func Touches(c command.Command, disputed func(key []byte) bool, view schema.View) (touches bool) {
 	visit := func(key []byte) { touches = touches || schema.IsFrozenByDispute(key) && disputed(key) }
-	c.EachPart(func(o command.Operation) {
-		for number := range o.Cited {
-			key := CitationKey(number, c.ValueLimit())
-			if visit(key); view != nil {
-				record, _ := view.Lookup(key)
-				FollowCitation(record, visit)
-			}
+	Citations(c, func(key []byte) (record []byte, fetched bool) {
+		if visit(key); view == nil {
+			return nil, false
 		}
+		return view.Lookup(key)
+	}, func(uint64, Source) {})
+	c.EachPart(func(o command.Operation) {
 		for i := 0; o.Keys.Left > 0 && !touches; i++ {
 			key := o.Keys.Bytes()
 			if len(key) == 0 || !schema.IsFrozenByDispute(key) {

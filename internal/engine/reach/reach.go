@@ -2,12 +2,8 @@
 package reach
 
 import (
-	"math"
-
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/schema"
-	"holdout/internal/posting"
-	"holdout/internal/posting/stored"
 )
 
 // Follow visits the keys that a command needs because of the record under a key that it names.
@@ -63,37 +59,4 @@ func SiblingOf(o *command.Operation, key []byte) []byte {
 // MayKeepAllsAside reports whether a command whose legs name so many accounts may have more amounts of ALL than the record of its id can keep.
 func MayKeepAllsAside(code command.Opcode, accounts int) bool {
 	return code == command.OpPost && accounts > 2*(1+schema.MostLaterAlls)
-}
-
-// CitationKey asks for the command of a posting, if a limit on values pays for that. Up to LargeBlockBytes are free, as they are without AT.
-func CitationKey(number uint64, limit int) []byte {
-	if limit >= command.MaxValueBytes {
-		limit = math.MaxInt32
-	}
-	return stored.AppendCitationKey(nil, number, uint32(max(limit, schema.LargeBlockBytes)))
-}
-
-// HoldOfPayment is the key of the hold by which a command paid, or nil if it has none that counts what it has paid.
-func HoldOfPayment(p *posting.Posting) []byte {
-	switch {
-	case p.Origin == 0 || p.Link == posting.LinkRefund:
-		return nil
-	case p.Link == posting.LinkHold:
-		return append([]byte{command.NamespaceID}, p.Other...)
-	}
-	return append([]byte{command.NamespaceID}, p.ID...)
-}
-
-// FollowCitation visits the keys that a refund needs because of the command that it cites.
-func FollowCitation(record []byte, visit func(key []byte)) {
-	c, _ := stored.ParseCitation(record)
-	var d posting.Decoder
-	if d.Reset(c.Command); !d.Next() {
-		return
-	}
-	visit(schema.RepaidKey(d.Posting.Cursor.Number))
-	if hold := HoldOfPayment(&d.Posting); hold != nil {
-		visit(hold)
-		visit(schema.SinceEndKey(d.Posting.Origin))
-	}
 }
