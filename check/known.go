@@ -43,7 +43,7 @@ var breaks = map[string]string{
 	"D29 D33":       "argv-cut-short",
 	"D30":           "closed-client-misjudged",
 	"D31": `scripts-with-many-arguments-stall neighbour-latency bulk-load-meets-its-deadline
-		one-script-holds-up-all-large-writes repeated-load-opens-the-volume holds-are-refused-on-an-idle-cluster`,
+		repeated-load-opens-the-volume`,
 	"D31 D49":     "getex-kills-leaders multi-of-constants-kills-gateway script-cache-eats-memory unread-replies-pin-memory",
 	"D32":         "lua-silent-differences",
 	"D36":         "stop-drops-replies",

@@ -1,4 +1,4 @@
-# An idle cluster refuses HOLDS that follow payments
+# An idle cluster refused HOLDS that followed payments
 
 **Found by** an independent model that checked a record of all commands.
 
@@ -6,8 +6,27 @@
 
 **Cause.** Among writes, HOLDS is read ahead, and confirmed by a digest of the payer's whole record. So any payment voids it, even one that touches no hold. Each HOLDS then [costs a round trip, as a scan does](bug-scans-cost-a-round-trip.md), and a connection that falls behind is refused.
 
-**Still open.** No fix has been tried. An empty page could be confirmed by the held amount still being zero, and any other by a version that only holds change.
+**Fix.** From format 10, a digest that differs no longer voids the page. The leader answers with the payer's holds that have changed since, and the gateway [revises its reply, as for a scan](bug-scans-cost-a-round-trip.md#the-third-fix-revise-the-page).
 
-**Test.** `TestAPaymentThatTouchesNoHoldLeavesHOLDSReadAhead` is expected to fail. It counts the reads, and so shows the cause of the refusals.
+| option | |
+|---|---|
+| confirm an empty page by the held amount still being zero | Helps no account that has a hold. Not built |
+| a version in the account that only holds change | Changes every record of an account, and a connection's own holds would still void its pages. Not built |
+| always note the changes of holds | Each step of a hold would copy its record on the executor's goroutine, for a command that few pipeline. Not built |
+| **note them for a minute after a check has asked** | Otherwise a step only stores its stamp. The first check after a quiet minute fails if any hold has changed, and costs a round trip. Chosen |
 
-Index: availability | any payment voids a HOLDS that was read ahead, which then costs a round trip; open
+A reply with fewer holds than COUNT says that there are no more. So a page is read ahead with 100 to spare, and the leader defers the check if more than those have ended.
+
+| one connection on the demo for 8 s, each after a payment | a second | refused | median payment | slowest |
+|---|---|---|---|---|
+| HOLDS of the payer | 50 | 0 | 0.12 s | 0.32 s |
+| a HOLD, a RELEASE and HOLDS | 100 | 0 | 0.17 s | 0.43 s |
+| the same with COUNT 20, as the open holds grow to 900 | 100 | 0 | 0.18 s | 0.45 s |
+
+Each is one run on three cores, where a payment alone takes about 0.08 s.
+
+**Cost.** A page that is read ahead has up to 100 more holds. While somebody pipelines HOLDS among writes, the leader copies each changed hold, and keeps up to 2 MiB of them. Before format 10 the bug remains.
+
+**Tests.** `TestAPaymentThatTouchesNoHoldLeavesHOLDSReadAhead`, `TestAHOLDSThatWasReadAheadOfAChangeIsRevised`, `TestRevisedPagesAreThoseThatAReadAtTheirConfirmationWouldGive` and `TestAConfirmationIsDeferredIfTheGatewayCouldFallShort`.
+
+Index: availability | any payment voided a HOLDS that was read ahead, which then cost a round trip

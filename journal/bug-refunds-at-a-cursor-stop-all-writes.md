@@ -20,6 +20,6 @@ So the store looked stalled, and the leader sent the same fetch to the next site
 
 **Cost.** One copy of the block for each fetch that cites it. On two busy cores and three sites, the 10,000 refunds took 0.8 s, and the other client waited 0.16 s at most, as it did beside refunds without AT. Release 1.4.0 answered 7,831 of them UNKNOWN there. Each is one run.
 
-**What is left.** A fetch still pays once for each different large block that it cites. A script with thousands of cursors into one command still fetches that command for each, which is [a known issue](../docs/known-issues.md).
+**What is left.** A fetch still pays once for each different large block that it cites. A script with thousands of cursors into one command fetched that command for each, until [a later fix](bug-one-script-holds-up-all-large-writes.md).
 
 Index: availability | a store decoded a MULTI's whole block for each refund that cited it

@@ -1,6 +1,6 @@
 # Scans and huge reads cost the next command a round trip
 
-**Payments no longer fail. The round trip remains while keys come and go, and for huge reads.**
+**Payments no longer fail, and from format 10 the round trips of scans no longer add up. One scan still costs them, and so does each huge read.**
 
 **Who found it.** The model that fixed [pipelines with statements and scans](bug-one-pipeline-is-refused-by-an-idle-cluster.md).
 
@@ -38,11 +38,41 @@ Where the round trip remains, the scans now give way. If a client keeps its pace
 
 Each write of a key costs the leader 24 more bytes to store.
 
-**What is still open.** A key that is created or deleted in the range fails the check, and so do over 8,192 writes since the page was read.
-Nothing is read ahead on a connection that only reads, nor are pages of over 2,000 keys, as in a DBSIZE of over 1,000. A write still waits for a read of over 4 MiB.
-To do better, the leader would have to keep and log the names of the new keys, and the gateway would have to patch its pages. That was not built. A huge read cannot be helped so, since its reply does not fit the log.
+**What that left.** A key that was created or deleted in the range failed the check. Pages of over 2,000 keys were not read ahead, as in a DBSIZE of over 1,000.
 
-**Tests.** `TestAPaymentDoesNotWaitForAScanThatWasReadAhead`, `TestAScanThatWasReadAheadOfAChangeIsReadAgain`, `TestScansKeepTheirPlaceWhileKeysAreWritten`, `TestAScanIsRefusedBeforeTheWritesBehindItUnlessItsClientIsPatient` and `TestAListingIsConfirmedOnlyWhileItIsTrue`.
+## The third fix: revise the page
+
+From format 10 the leader keeps the names of those writes too. It answers the check with the present state of each name in the range that was written since the oldest page, and with its own stamp. The gateway merges that into the page, drops the keys that have expired by the stamp, and renders the reply again. [HOLDS](bug-holds-are-refused-on-an-idle-cluster.md) works the same way.
+
+The commands behind a check have run by the time that its answer comes, so a check that succeeds must be enough for an exact reply. That decided each detail:
+
+| detail | why |
+|---|---|
+| The ring is rolled back with a command that is undone | An undone write only made the old check fail. It would now put a key into a reply that never existed |
+| The check names the page's first 128 deadlines | Nobody may be told of an expiry before the time is proven. Without them the leader would have to wait for a proof at every check |
+| A page of ACCOUNTS ends one account sooner if a new one follows its last | Its cursor is the hash of the next account, whose name the gateway does not know. To list the new one could repeat it, and to leave it out could miss it |
+| The check pays for three times the changes that the last one brought, from 1 to 48 KiB | Its reply goes into the log. If that is too little, it is deferred and sent again with more, and the page is kept |
+
+Reading afterwards and undoing the later writes would cost no round trip at all. It cannot work, since a blind SET does not know whether its key existed.
+
+| one connection on the demo for 8 s, each after a payment | a second | refused | median payment | slowest |
+|---|---|---|---|---|
+| SET of a new key, and SCAN | 200 | 0 | 0.15 s | 0.51 s |
+| the same with DBSIZE, from 1,600 keys to 3,200 | 200 | 0 | 0.23 s | 0.77 s |
+| the same, beyond 10,000 keys | 200 | 0 | 0.25 s | 1.06 s |
+| SET with a lifetime of 0.3 s, SCAN and DBSIZE | 100 | 0 | 0.29 s | 0.85 s |
+| OPEN, and ACCOUNTS | 200 | 0 | 0.14 s | 0.46 s |
+| SET of a new key, and DBSIZE | 1,000 | 42% | 3.6 s | 4.3 s |
+| MGET of 4.5 MB | 20 | 72% | 3.4 s | 3.4 s |
+
+Each is one run on three cores, where a payment alone takes about 0.08 s.
+
+**Cost.** The leader copies the name of each key that is written and each account that is opened, and keeps up to 2 MiB of each kind. Each check logs the names that it brings. Pages of any COUNT are now read ahead, and one whose reply turns out to be over 128 KiB is read twice.
+
+**What is still open.** The first scan of a run is not read ahead, and the others wait for their pages, so a payment can be two round trips late. The waits still add up if a check would bring over 48 KiB of names, if over 8,192 writes follow the page, or if a reply is over 128 KiB.
+Nothing is read ahead on a connection that only reads. A write still waits for a read of over 4 MiB, whose reply does not fit the log. That could be read ahead and checked as a WATCH is, which was not built.
+
+**Tests.** `TestAPaymentDoesNotWaitForAScanThatWasReadAhead`, `TestAScanThatWasReadAheadOfAChangeIsRevised`, `TestRevisedPagesAreThoseThatAReadAtTheirConfirmationWouldGive`, `TestRevisedPagesOfAccountsMissNoneAndRepeatNone`, `TestARevisionShowsNoUnprovenExpiry`, `TestScansKeepTheirPlaceWhileKeysAreWritten` and `TestAScanIsRefusedBeforeTheWritesBehindItUnlessItsClientIsPatient`.
 `TestScansAndHugeReadsCostTheNextCommandNoRoundTrip` shows a read that was not read ahead, and is expected to fail.
 
-Index: availability | scans and huge reads cost the next command a round trip; open
+Index: availability | scans and huge reads cost the next command a round trip; open, but those of scans no longer add up

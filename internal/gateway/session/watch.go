@@ -51,7 +51,7 @@ func (s *session) watch(args [][]byte) {
 		return
 	}
 	if command = command.WatchingAccounts(); s.service.Config.Layout.Current().Format >= format.Sixth {
-		w.token = 1 + rand.Int64N(1<<62)
+		w.token = 1<<61 + rand.Int64N(1<<61)
 		command = command.WithToken(w.token)
 	}
 	r := Request{Watch: w}
