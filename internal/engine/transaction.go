@@ -3,8 +3,10 @@ package engine
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"holdout/internal/engine/command"
+	"holdout/internal/engine/schema"
 )
 
 // Transaction joins the commands between MULTI and EXEC, which must not be
@@ -81,4 +83,150 @@ func Culprit(c Command, failure *Reply) Command {
 		c = Command{Body: parts.Bytes()}
 	}
 	return c
+}
+
+// A transaction carries what its WATCHes saw, so they survive a failover. From format.Sixth it need not wait for that: it may
+// refer to a WATCH that is ahead of it in its chain. The executor keeps what the latest of those saw, in memory only.
+//
+// Invariant: a reference is followed only within its chain. A gateway that takes a WATCH back begins a new chain, so
+// the run that is found is the one whose reply counts. If none is found, the transaction is deferred, and is sent again with that reply.
+
+// Watch is a name that a connection watches, with what its WATCH saw.
+type Watch struct {
+	Key     []byte // as the client gave it to a WATCH that Parse accepted
+	Since   Time   // EXEC fails if the key was changed later
+	Account int64  // EXEC fails if the account of that name has another accountDigest; zero if it is not watched
+}
+
+// WatchAhead refers to name number i of the WATCH with a token, whose reply has yet to come.
+func WatchAhead(token int64, i int, name []byte) Watch {
+	return Watch{Key: name, Since: Time(-token), Account: int64(1 + i)}
+}
+
+// WatchOf takes from the reply to a WATCH what it saw of its name number i. It reports false if there is no such thing.
+func WatchOf(reply Reply, i int, name []byte) (Watch, bool) {
+	if reply.Kind == KindArray && 1+i < len(reply.Items) {
+		return Watch{Key: name, Since: Time(reply.Items[0].Int), Account: reply.Items[1+i].Int}, true
+	}
+	return Watch{Key: name, Since: Time(reply.Int)}, reply.Kind == KindInteger
+}
+
+// accountDigest is that of the account that has the same name as a client key.
+func (m *machine) accountDigest(key []byte) int64 {
+	return schema.AccountDigest(m.read(schema.SiblingKey(NamespaceAccount, key)))
+}
+
+// watch answers with the time or, if accounts are watched too, with an array of the time and their digests.
+func (m *machine) watch(o command.Operation) Reply {
+	if m.present > m.now { // a key that has expired meanwhile must not count as changed after the WATCH
+		m.countLive(o.Keys)
+	}
+	since := Integer(int64(m.now))
+	if !o.WatchesAccounts() {
+		return since
+	}
+	seen := append(make([]Reply, 0, 1+o.Keys.Left), since)
+	for o.Keys.Left > 0 {
+		seen = append(seen, Integer(m.accountDigest(o.Keys.Bytes())))
+	}
+	if o.Numbers.Left > 0 && m.ledger != nil && m.chain != 0 {
+		m.ledger.watches.add(watchID{o.Numbers.Number(), m.chain}, seen)
+	}
+	return Array(seen...)
+}
+
+// addWatches puts watches into the draft of a transaction.
+func addWatches(d *command.Draft, watches []Watch) {
+	if slices.ContainsFunc(watches, func(w Watch) bool { return w.Account != 0 }) {
+		d.Flags |= command.FlagAccounts
+	}
+	for _, w := range watches {
+		d.Names, d.Numbers = append(d.Names, w.Key), append(d.Numbers, int64(w.Since))
+		if d.Flags.Has(command.FlagAccounts) {
+			d.Numbers = append(d.Numbers, w.Account)
+		}
+	}
+}
+
+// Rewatched is a transaction with other watches.
+func Rewatched(c Command, watches []Watch) Command {
+	o := c.Unpack()
+	d := command.Draft{Code: command.OpExec, Flags: o.Flags &^ command.FlagAccounts, Values: make([][]byte, o.Values.Left)}
+	for i := range d.Values {
+		d.Values[i] = o.Values.Bytes()
+	}
+	addWatches(&d, watches)
+	c.Body = d.Pack().Body
+	return c
+}
+
+// watchFailed reports whether anything that a transaction watches has changed, unless it refers to a WATCH that is not known.
+func (m *machine) watchFailed(o command.Operation) (failed, known bool) {
+	for o.Keys.Left > 0 {
+		w := Watch{Key: o.Keys.Bytes(), Since: Time(o.Numbers.Number())}
+		if o.WatchesAccounts() {
+			w.Account = o.Numbers.Number()
+		}
+		if w.Since < 0 && (m.ledger == nil || !m.ledger.watches.follow(&w, m.chain)) {
+			return false, false
+		}
+		if m.changedSince(w.Key, w.Since) || w.Account != 0 && w.Account != m.accountDigest(w.Key) {
+			return true, true
+		}
+	}
+	return false, true
+}
+
+// changedSince may err towards true, in one case: the key has no record, and
+// the watch is so old that a tombstone could have come and gone.
+func (m *machine) changedSince(key []byte, since Time) bool {
+	if it := m.item(key); it.Changed != 0 {
+		return it.Changed > since
+	}
+	return m.now >= since.Add(schema.TombstoneLife)
+}
+
+// recentWatches has what the latest WATCHes with tokens saw: the time, and then the digest of each account.
+type recentWatches struct {
+	seen    map[watchID][]int64
+	order   []watchID
+	numbers int // in all
+}
+
+type watchID struct {
+	token int64
+	chain uint64
+}
+
+// watchedNumbersKept has room for three WATCHes of the most names, or for 16,000 of one name in under 2 MiB.
+const watchedNumbersKept = 32 << 10
+
+func (r *recentWatches) add(id watchID, reply []Reply) {
+	if r.seen == nil {
+		r.seen = map[watchID][]int64{}
+	}
+	if r.seen[id] == nil { // a command that was parked runs again
+		r.order = append(r.order, id)
+	}
+	seen := make([]int64, len(reply))
+	for i := range reply {
+		seen[i] = reply[i].Int
+	}
+	r.numbers += len(seen) - len(r.seen[id])
+	for r.seen[id] = seen; r.numbers > watchedNumbersKept; r.order = r.order[1:] {
+		r.numbers -= len(r.seen[r.order[0]])
+		delete(r.seen, r.order[0])
+	}
+}
+
+// follow puts what was seen in the place of a WatchAhead, and reports whether it could.
+func (r *recentWatches) follow(w *Watch, chain uint64) bool {
+	seen := r.seen[watchID{-int64(w.Since), chain}]
+	if uint64(w.Account) >= uint64(len(seen)) {
+		return false
+	}
+	if w.Since = Time(seen[0]); w.Account != 0 {
+		w.Account = seen[w.Account]
+	}
+	return true
 }

@@ -15,7 +15,6 @@
 //	rounds.go                  when the shards read their connections, and send
 //	pipeline.go, request.go    one connection's requests, and the choice of a path for each
 //	pages.go                   how a read of postings or a scan keeps its place among writes; previews.go reads scans ahead
-//	watches.go                 how an EXEC follows its WATCH without waiting for the reply
 //	intake.go, reader.go       the pipeline as its session sees it
 //	handover.go                the pipeline as the paths see it
 //	delivery.go                replies on their way from the outbox to the socket
