@@ -8,8 +8,10 @@
 
 **Fix.** A partition that no store in touch serves counts at the last report of its silent ones. A silent store still does not count beside one that is in touch, so the bound is never looser than before.
 
+The same model read a second gap. A nearly full store reports no redo log, so that deletions can run, and that waived the bound for its partitions even while a copy with a hung disk took the payments. Such a store now just does not count.
+
 **Cost.** None with sound disks, since a second of silence ends writes before the bound does.
 
-**Test.** `TestAnOwnStoreThatMissesItsReportsStillHoldsWritesBack`.
+**Tests.** `TestAnOwnStoreThatMissesItsReportsStillHoldsWritesBack`, and a case of `TestEachPartitionIsLoggedAsFarAsTheBestVoterHasIt`.
 
 Index: the last copy | a short silence of a store with a hung disk let writes go on beyond the 3 s that a recovery may lose

@@ -22,16 +22,9 @@ import (
 func (t *Table) Logged(now voting.Time, votes func(site string) bool) (least wire.Logged) {
 	missing := cluster.AllPartitions()
 	for _, inTouch := range []bool{true, false} {
-		var stores []*store
-		for _, s := range t.all {
-			switch {
-			case !s.alive(now) || !s.report.Serving || s.inTouch(now) != inTouch || !votes(s.name.Place()):
-			case s.report.Logged == (wire.Logged{}):
-				missing = missing.Without(s.report.Serves)
-			default:
-				stores = append(stores, s)
-			}
-		}
+		stores := slices.DeleteFunc(slices.Clone(t.all), func(s *store) bool {
+			return !s.alive(now) || s.inTouch(now) != inTouch || s.report.Logged == (wire.Logged{}) || !votes(s.name.Place())
+		})
 		slices.SortFunc(stores, func(a, b *store) int { return cmp.Compare(b.report.Logged.Time, a.report.Logged.Time) })
 		for _, s := range stores {
 			if missing.Intersect(s.report.Serves).Len() > 0 && (least == wire.Logged{} || s.report.Logged.Time <= least.Time) {

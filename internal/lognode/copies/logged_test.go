@@ -28,6 +28,7 @@ func TestEachPartitionIsLoggedAsFarAsTheBestVoterHasIt(t *testing.T) {
 		{"a voter that keeps up", []string{"chi", "ash", "dal"}, nil, heard, 950},
 		{"not a store that is silent", []string{"chi", "dal"}, reports{"dal/store-0": logged(950)}, reports{"chi/store-0": logged(900), "chi/store-1": logged(100)}, 100},
 		{"not one that writes must not wait for", []string{"chi"}, nil, reports{"chi/store-0": logged(900), "chi/store-1": logged(0)}, 900},
+		{"a hung store, although a full one has its partitions", []string{"chi", "dal"}, nil, reports{"chi/store-0": logged(100), "dal/store-0": logged(0)}, 100},
 		{"nothing, if that is all of them", []string{"dal"}, nil, reports{"dal/store-0": logged(0)}, 0},
 	} {
 		table := newTable()
