@@ -22,6 +22,7 @@ While the gate was open, the writes that had queued at the gateways ran at sever
 | The log tells each store what all stores of the site have applied, and the redo log takes that at once *(format 10)* | The trail served only to go back to a slower neighbour. It stays for entries that a neighbour lacks |
 | The redo log [goes first](../internal/store/pace/precedence.go) on a slow disk | The other files then fall behind, so the buffer's rule sets the pace, and that has seconds of slack |
 | It appends during a sync only once that has taken 1 s | A sync that hangs still leaves the kernel all but the last 1.25 s |
+| A read of accounts or keys shows that it goes on after 4 records, and not 256 | A store said that it did not serve if a step took 0.6 s, so reads of over 2.3 ms each got writes refused at the last site. We found that by reading. Reads of the archives still go in steps of 256 |
 | The scan of checksums rests nine times as long as it has worked | It read 8 MiB/s, whatever the disk had |
 
 A model made these runs on four busy cores. Each is one run, with the cap at about a quarter of the need.
@@ -52,6 +53,6 @@ Until format 10 is active, nothing is paced.
 A disk that carries under a fifth of the load, or under 1 MiB/s, can still stop writes for over 1 s at a time. The bound of 3 s on what a recovery loses comes first.
 
 **Tests.** The drill `slow/last-store-bytes` runs in CI, and fails on the earlier binary. `slow/store-bytes`, `slow/store-operations` and `slow/last-store-operations` are run by hand.
-`TestADiskThatTurnsSlowStopsNoWriteForASecond`, `TestSlowSyncsAloneDoNotLowerTheRate`, `TestWritesRunAtThePaceThatTheStoresAskFor`, `TestWritesGoAtThePaceOfEachPartitionsBestCurrentVoter`, `TestASegmentWaitsForItsTrailOnlyIfANeighbourLacksIt` and `TestAnUrgentFileGetsMostOfASlowDiskAndOthersStillMoveOn` cover the parts.
+`TestADiskThatTurnsSlowStopsNoWriteForASecond`, `TestSlowSyncsAloneDoNotLowerTheRate`, `TestAStoreWhoseReadsAreOnlySlowGoesOnServing`, `TestWritesRunAtThePaceThatTheStoresAskFor`, `TestWritesGoAtThePaceOfEachPartitionsBestCurrentVoter`, `TestASegmentWaitsForItsTrailOnlyIfANeighbourLacksIt` and `TestAnUrgentFileGetsMostOfASlowDiskAndOthersStillMoveOn` cover the parts.
 
 Index: availability | gates that open and shut stopped writes for 28 s behind slow stores; the stores now report a rate, and the leader keeps to it

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"crypto/rand"
 	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -14,6 +16,7 @@ import (
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/db"
+	"holdout/internal/store/storeconf"
 	"holdout/internal/wire"
 )
 
@@ -50,6 +53,40 @@ func testAStoreWhoseReadsHangSaysThatItIsNotServing(t *testing.T) {
 	})
 	mend()
 	s.expectAll()
+}
+
+// A store that stops serving has writes refused, if no other has its partitions.
+func TestAStoreWhoseReadsAreOnlySlowGoesOnServing(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		r.tuning.StallAfter = storeconf.DefaultTuning.StallAfter
+		var reads atomic.Int64
+		var slow atomic.Bool
+		s := r.startOn("one/store-0", t.TempDir(), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && slow.Load() {
+				reads.Add(1)
+				time.Sleep(50 * time.Millisecond)
+			}
+			return nil
+		})))
+		var keys [][]byte
+		for n := range 60 { // the table takes no stream, and each of these has a block of its own
+			keys = append(keys, storetest.Key(engine.NamespaceStream, n))
+			r.Add(engine.Effect{Key: keys[n], Value: []byte(strings.Repeat(rand.Text(), 300))})
+		}
+		s.awaitFlushed(r.Last())
+		slow.Store(true)
+		s.admit(&wire.Fetch{Keys: keys, ReplyTo: "two/log"})
+		for range 200 {
+			if time.Sleep(10 * time.Millisecond); !s.report().Serving {
+				t.Errorf("it stopped serving after %d reads", reads.Load())
+				break
+			}
+		}
+		if slow.Store(false); reads.Load() < 12 {
+			t.Errorf("the fetch made only %d reads", reads.Load())
+		}
+	})
 }
 
 func TestAWideColdReadShowsThatItGoesOn(t *testing.T) {

@@ -27,8 +27,8 @@ const (
 	usualAccountBytes = 16
 )
 
-// Read answers a Fetch whose index has been applied. It calls onward after each
-// ReadsPerStep keys that it had to look for on disk, and gives up if that fails.
+// Read answers a Fetch whose index has been applied. It calls onward after every
+// few keys that it had to look for on disk, and gives up if that fails.
 func (d *DB) Read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
 	if !f.Heavy { // the log's own checks are among those
 		d.noteAsked()
@@ -155,7 +155,7 @@ func (v *View) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 	slices.SortFunc(misses, func(a, b miss) int { return bytes.Compare(a.path, b.path) })
 	reads := 0 // of blocks, in this step
 	for _, m := range misses {
-		if reads >= ReadsPerStep {
+		if reads >= recordsPerStep {
 			if err := onward(); err != nil {
 				return nil, err
 			}
@@ -222,6 +222,11 @@ func (v *View) scan(f *wire.Fetch, answer *wire.Fetched) error {
 	}
 }
 
-// ReadsPerStep is how many cold keys must be read within the time after which a store counts as stalled.
-// Ten thousand may well take longer on a sound disk, and that is no reason to turn from the store.
-const ReadsPerStep = 256
+// A store counts as stalled if one step of a read takes too long, and writes are refused if no other store can stand in.
+// So a step must be short even on a disk that is out of operations a second.
+const (
+	// recordsPerStep is for accounts and keys, each of which may need the disk.
+	recordsPerStep = 4
+	// ReadsPerStep is for the archives and the indexes, where filters or shared blocks spare most of the reads.
+	ReadsPerStep = 256
+)
