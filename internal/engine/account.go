@@ -53,7 +53,7 @@ func (m *machine) inspect(key []byte, a *money.Account) bool {
 	exists := m.loadFound(key, 0, m.read(key), a)
 	// A script may refuse a payment on its own. But one that captures a hold must be able to run before expiry is resumed.
 	if exists && a.Held > 0 && m.meter.inScript {
-		m.dependOnHolds()
+		m.dependOnHolds(a)
 	}
 	return exists
 }

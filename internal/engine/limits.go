@@ -24,7 +24,7 @@ func (m *machine) judgeLimits(place, debit, credit int64) money.Verdict {
 	}
 	if allowance := money.Allowance(&p.From.Limits, m.millisOfDay()); debit > allowance {
 		if debit-p.From.Held <= allowance {
-			m.dependOnHolds()
+			m.dependOnHolds(&p.From)
 		}
 		return money.Verdict{Refusal: money.Limit, Place: place}
 	}

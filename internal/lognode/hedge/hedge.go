@@ -91,10 +91,10 @@ func (h *Hedger) Hedges() uint64 {
 	return h.hedges
 }
 
-// Fetch sends f, which must not change afterwards. Heavy work and scans are not hedged, being
-// costly and in no hurry. Nor is a store of another site, which is a second copy already.
+// Fetch sends f, which must not change afterwards. Heavy work, scans and lists of holds are not hedged, being
+// costly, and no measure of a stall. Nor is a store of another site, which is a second copy already.
 func (h *Hedger) Fetch(now voting.Time, store cluster.Process, f *wire.Fetch) {
-	if f.Heavy || f.Scan != nil || store.Place() != h.self.Place() || h.expect(now, store, f) {
+	if f.Heavy || f.Scan != nil || f.Postings != nil || store.Place() != h.self.Place() || h.expect(now, store, f) {
 		h.send(store, f)
 	}
 }

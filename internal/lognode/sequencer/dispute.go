@@ -7,6 +7,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/engine/reach"
 	"holdout/internal/keyhash"
+	"holdout/internal/lognode/copies"
 )
 
 // doubts is what the rulings say of one store's answer. The store read its records at
@@ -17,8 +18,8 @@ type doubts struct {
 	secret          keyhash.Secret
 }
 
-func (s *Sequencer) doubtsAbout(store cluster.Process, f *fetch) doubts {
-	then, now := f.routes, s.now.Routes
+func (s *Sequencer) doubtsAbout(store cluster.Process, then *copies.Routes) doubts {
+	now := s.now.Routes
 	losing, refused := then.LosingCopies(store).Union(now.LosingCopies(store)), then.Refused.Union(now.Refused)
 	return doubts{losing.Union(refused).Len() > 0, losing, refused, s.secret}
 }

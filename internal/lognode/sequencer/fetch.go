@@ -155,6 +155,7 @@ func (s *Sequencer) takeArrived() {
 func (s *Sequencer) onFetched(from cluster.Process, m *wire.Fetched) {
 	f := s.fetches[m.ID]
 	if f == nil {
+		s.takeHoldsOfPayer(from, m)
 		return
 	}
 	if from == f.store && !f.request.Heavy {
@@ -162,7 +163,7 @@ func (s *Sequencer) onFetched(from cluster.Process, m *wire.Fetched) {
 	}
 	switch keys := f.request.Keys; {
 	case m.Failure == "" && !m.TooLarge && m.At >= f.request.At && m.Term <= s.term && sound(keys, m):
-		s.take(f, m, s.doubtsAbout(from, f))
+		s.take(f, m, s.doubtsAbout(from, f.routes))
 	case from != f.store:
 	case m.TooLarge && len(keys) > 1:
 		for _, w := range f.wants {

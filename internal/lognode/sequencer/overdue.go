@@ -45,11 +45,15 @@ func (s *Sequencer) watchForOverdueHolds() {
 	if s.executor.SetHoldsOverdue(maybe); maybe {
 		s.nominate(true)
 	}
+	s.watchPayers(maybe)
 }
 
 // holdsMayBeOverdue is also true in a new term, until every store has answered.
-func (s *Sequencer) holdsMayBeOverdue() bool {
-	return s.swept.lowest < s.holdsDueBy()-engine.Time(min(sweepAllowance, time.Second-s.now.HoldMargin))
+func (s *Sequencer) holdsMayBeOverdue() bool { return s.swept.lowest < s.overdueBefore() }
+
+// overdueBefore is the least watermark that shows no hold to be overdue.
+func (s *Sequencer) overdueBefore() engine.Time {
+	return s.holdsDueBy() - engine.Time(min(sweepAllowance, time.Second-s.now.HoldMargin))
 }
 
 // holdsDueBy is the latest due time of a hold that may be released now.

@@ -58,6 +58,8 @@ type rig struct {
 	resident   func(key []byte) bool // which keys the log has in memory, or nil for none
 	residentAt logpos.Index
 
+	meddleWithHolds func(*wire.Fetched) // changes each list of a payer's holds, or is nil
+
 	questions  []answer // to stores, not yet answered
 	replies    []*wire.Replies
 	registered []engine.StreamID
@@ -200,6 +202,13 @@ func (r *rig) answerTo(q answer, at logpos.Index) answer {
 		return answer{q.to, nomineesIn(state, n)}
 	}
 	f := q.message.(*wire.Fetch)
+	if f.Postings != nil {
+		page := holdsIn(state, at, f)
+		if r.meddleWithHolds != nil {
+			r.meddleWithHolds(page)
+		}
+		return answer{q.to, page}
+	}
 	fetched, bytes := &wire.Fetched{ID: f.ID, At: at}, 0
 	for i, key := range f.Keys {
 		value, _ := schema.Abridge(key, state[string(key)].Value, f.Limit(i))
