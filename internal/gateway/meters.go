@@ -69,7 +69,7 @@ func (s *shards) writesAreLate() bool {
 	var sum meter.Lateness
 	s.each(func(sh *shard) {
 		sum.Add(sh.lateness)
-		sh.lateness = meter.Lateness{RoundTrip: sh.gates.writes.window.RoundTrip()}
+		sh.lateness = meter.Lateness{RoundTrip: max(sh.gates.writes.window.RoundTrip(), sh.networkFloor)}
 	})
 	return sum.IsTooMuch()
 }

@@ -324,7 +324,7 @@ func (r *leadership) conditions(seq *sequencer.Sequencer, p progress) sequencer.
 	return sequencer.Conditions{
 		Now: r.timers.now, Unconfirmed: r.timers.unconfirmed, LogTime: now.Time, Moment: now, Skew: now.Skew, Format: s.layout.Current().Format, Routes: s.stores.Routes(),
 		Released: p.released.Index, Admitted: p.refusal == "" && !p.yields, Frozen: p.fullLogs != 0 || !s.stores.Covered(), Congested: p.room == voting.Congested,
-		Crowded: p.room == voting.Crowded, LargestEntry: int(s.layout.Current().Settings.Timing().Backlog()),
+		Crowded: p.room == voting.Crowded, AwaitedSyncs: p.syncs, LargestEntry: int(s.layout.Current().Settings.Timing().Backlog()),
 		Gathering: r.gathered != nil, Writable: r.writable && s.audience.hears(r.timers.own, r.host),
 		NoRoom: whyShortOfSpace(s.stores.Routes()), HoldLag: now.HoldLag, HoldMargin: now.HoldMargin,
 		Retention: r.retentions.count(s.layout.Current()), ResumeExpiry: r.resumeExpiry.Load(),

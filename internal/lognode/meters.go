@@ -16,6 +16,10 @@ type meters struct {
 	spent           [sequencer.Activities]time.Duration
 	activity        sequencer.Activity
 	since           time.Time // zero unless the log leads
+
+	looked time.Time     // when full was last worked out
+	worked time.Duration // by then
+	full   bool
 }
 
 // enter ends the executor's activity, and begins another.
@@ -41,6 +45,19 @@ func (m *meters) book() {
 		m.spent[m.activity] += spent
 		m.since = m.since.Add(spent)
 	}
+}
+
+// executorIsFull reports that the executor lately worked for three quarters of the time. Its stages wait for each other, so it never works for all of it.
+func (m *meters) executorIsFull() bool {
+	const span = 500 * time.Millisecond
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if passed := time.Since(m.looked); passed >= span {
+		m.book()
+		worked := m.spent[sequencer.Running] + m.spent[sequencer.AwaitingTables]
+		m.full, m.worked, m.looked = worked-m.worked >= passed/4*3, worked, time.Now()
+	}
+	return m.full
 }
 
 func (m *meters) synced(took time.Duration) {

@@ -62,6 +62,7 @@ type progress struct {
 	released logpos.Position
 	fullLogs quorum.HostSet // voters that have no room for more writes
 	room     voting.Room    // on the links to the voters
+	syncs    time.Duration  // see voting.Node.AwaitedSyncs
 	yields   bool           // its clock stands still, and another site would lead
 	sites    quorum.HostSet // that vote
 	voters   int            // see voting.Node.FewestVoters
@@ -117,7 +118,7 @@ func (v *voter) survive() {
 func (v *voter) publish(now voting.Time) {
 	next := progress{invites: v.node.Candidacy(), released: v.node.Released(), fullLogs: v.node.FullLogs(), sites: v.node.VotingSites(), voters: v.node.FewestVoters()}
 	if next.term, next.leading = v.node.Leading(); next.leading {
-		next.invites, next.room = next.term, v.node.Room()
+		next.invites, next.room, next.syncs = next.term, v.node.Room(), v.node.AwaitedSyncs()
 		next.yields = v.stillness.yields()
 		if err := v.node.Admit(now); err != nil {
 			next.refusal = err.Error()
@@ -140,7 +141,8 @@ func (v *voter) watch() (progress, <-chan struct{}) {
 // dispatch sends a message, or drops it if there is no room: the core resends.
 func (v *voter) dispatch(m protocol.Message) {
 	if !m.Bulk() {
-		send(v.net, v.layout.Current().VoterAt(m.To), transport.Control, &wire.Voting{Message: m})
+		layout := v.layout.Current()
+		send(v.net, layout.VoterAt(m.To), transport.Control, &wire.Voting{Message: m.InFormat(layout.Format)})
 		return
 	}
 	if !v.needless(m) {

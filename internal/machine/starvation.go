@@ -23,20 +23,26 @@ const (
 
 // Starvation measures for how much of the time this process is kept from running. A quota or a pause stops it for
 // long enough to show in its timers. A hypervisor may take the cores in shorter turns, which the kernel counts as steal.
-type Starvation struct{ percent atomic.Uint32 }
+type Starvation struct{ percent, stolen atomic.Uint32 }
 
 // Percent is the share of the last second. It is zero unless Run runs.
 func (s *Starvation) Percent() uint8 { return uint8(s.percent.Load()) }
+
+// Stolen is the percentage that steal alone accounts for.
+func (s *Starvation) Stolen() uint8 { return uint8(s.stolen.Load()) }
 
 // Run measures until ctx ends.
 func (s *Starvation) Run(ctx context.Context) { s.run(ctx, clock.Sleep, readCPUTimes) }
 
 func (s *Starvation) run(ctx context.Context, sleep func(context.Context, time.Duration) bool, read func() cpuTimes) {
-	var shares [starvationWindows]float64
+	var shares, steals [starvationWindows]float64
+	median := func(of []float64) uint32 { return uint32(100 * slices.Sorted(slices.Values(of))[len(of)/2]) }
 	for n, before := 0, read(); ctx.Err() == nil; n++ {
 		late, after := lateShare(ctx, sleep), read()
-		shares[n%len(shares)], before = max(late, after.stolenSince(before)), after
-		s.percent.Store(uint32(100 * slices.Sorted(slices.Values(shares[:]))[len(shares)/2]))
+		stolen := after.stolenSince(before)
+		shares[n%len(shares)], steals[n%len(steals)], before = max(late, stolen), stolen, after
+		s.percent.Store(median(shares[:]))
+		s.stolen.Store(median(steals[:]))
 	}
 }
 

@@ -18,6 +18,7 @@ type handover struct {
 	to      quorum.Host
 	reason  string
 	started time.Duration
+	settles bool // see settledFor
 	told    bool // the successor knows, and is inviting the gateways
 }
 
@@ -103,6 +104,9 @@ func (n *Node) giveWay(reason string) bool {
 func (n *Node) makeWay() *handover {
 	leaving, insufficient := n.whyLeaving(n.cfg.Host), n.copy.WhyInsufficient()
 	stalled := n.diskWait() > 2*n.cfg.Timing.Lately // early enough for its successor to drop it after Stall
+	if n.AwaitedSyncs() != 0 { // a successor would wait for this disk too, so two slow syncs in a row are no stall
+		stalled = n.syncs.Latency(n.awake, n.diskWait()) > 2*n.cfg.Timing.Lately
+	}
 	if leaving == "" && insufficient == "" && !stalled {
 		return nil
 	}
@@ -124,23 +128,37 @@ func (n *Node) makeWay() *handover {
 func (n *Node) takeAdvice() *handover {
 	l := n.lead
 	for _, r := range l.advice.Rivals {
-		if !n.couldLead(r.Host) || !r.Urgent && n.outOfFavour(r.Host) {
+		if !n.couldLead(r.Host) || !r.Urgent && n.outOfFavour(r.Host) || r.ForSpeed && !n.mayMoveForSpeed() {
 			continue
 		}
 		calm := (!l.kept || r.Urgent) && !n.seatsInFlux() && l.advice.better[r.Host].lasted(n.links[r.Host].lead.Wait(n.awake, n.cfg.Timing.Calm, hoststat.LongestWait), n.awake)
 		wait := urgentWait
-		if n.tooSlowForSeats().Has(n.cfg.Host) {
+		if (n.late.tooSlow(n.cfg.Sites) | n.late.Capping).Has(n.cfg.Host) {
 			wait = 0 // that verdict has taken a second already
 		}
 		if calm || l.advice.urgent[r.Host].lasted(wait, n.awake) {
 			if r.Outside && r.Urgent {
 				n.outsideMoves.Strike(n.awake, n.cfg.Timing.Calm)
 			}
-			return &handover{to: r.Host, reason: r.Reason, started: n.awake}
+			// A site that could not carry the load must not get the lead back as soon as the backlog is gone.
+			settles := r.ForSpeed || n.late.Capping.Has(n.cfg.Host) || n.late.Stolen != 0
+			return &handover{to: r.Host, reason: r.Reason, started: n.awake, settles: settles}
 		}
 		break
 	}
 	return nil
+}
+
+// settledFor is the least time between two moves for speed. Each pauses writes for longer than it saves any of them,
+// and nothing tells whether a gain will last. This leaves under one write in a thousand to meet such a pause.
+const settledFor = 10 * time.Minute
+
+// mayMoveForSpeed reports that no site has lately given up the lead for that, or because writes queued for it.
+func (n *Node) mayMoveForSpeed() bool {
+	return n.awake >= n.settledTil && n.cfg.Sites.Where(func(h quorum.Host) bool {
+		theirs := n.gossip(h)
+		return theirs != nil && theirs.Settled
+	}) == 0
 }
 
 // restless reports that this site has lately given up the lead more than once for the sake
@@ -207,7 +225,9 @@ func (n *Node) finishHandover() bool {
 		// successor stand under a membership that it knows to be outdated.
 		n.sendHeartbeats(quorum.Hosts(h.to))
 		n.send(h.to, &protocol.TakeOver{Term: n.term, Last: n.last})
-		n.handedOver = n.awake
+		if n.handedOver = n.awake; h.settles {
+			n.settledTil = n.awake + settledFor
+		}
 		n.resign(fmt.Sprintf("handed over to %s, because %s", n.cfg.name(h.to), h.reason))
 		n.standBack(roundTime)
 		return true

@@ -18,6 +18,10 @@ type Measurements struct {
 	Unproven quorum.HostSet
 	// Starvation is the percentage of the time for which its log, or the worst of its stores, is kept from running.
 	Starvation uint8
+	// Stolen is the part of that percentage which the log's host takes from it. No load of its own can cause that.
+	Stolen uint8
+	// WritesLate says that some gateway's last answers had waited too long, and ExecutorFull that this site's executor has no time to spare.
+	WritesLate, ExecutorFull bool
 	// Gateways is the entry points at which a gateway is in touch with this site, both ways.
 	Gateways quorum.HostSet
 	// GatewayTrips is the round trip to the nearest of those gateways, where it is known.

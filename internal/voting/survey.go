@@ -26,14 +26,14 @@ type Survey struct {
 	Contenders quorum.HostSet // the voters that may be given the lead
 	Holed      quorum.HostSet // sites whose stores are missing or behind
 	Cold       quorum.HostSet // sites whose stores are filling their caches
-	Starved    quorum.HostSet `json:",omitempty"` // sites that are kept from running, unless the load is to blame: see slowparts.go
+	Starved    quorum.HostSet `json:",omitempty"` // sites that are kept from running, unless the load is to blame: see starvation.go
 	Suspects   quorum.HostSet
 	Voteless   quorum.HostSet `json:",omitempty"` // witnesses that answer the leader, but would elect no successor
 	Standbys   quorum.HostSet `json:",omitempty"` // the twins without a vote that are healthy, current and whole; none is Eligible
 
-	Reach  map[quorum.Host]protocol.Reach // each site's latest word on its links
-	Disks  map[quorum.Host]time.Duration  // how long each host's syncs take now
-	Slow   map[quorum.Host]time.Duration  `json:",omitempty"` // how long they keep taking, for the disks that are slow: see slowparts.go
+	Reach map[quorum.Host]protocol.Reach // each site's latest word on its links
+	Disks map[quorum.Host]time.Duration  // how long each host's syncs take now
+	Lateness
 	Demand protocol.Demand
 	// ThinBelow is the rate from which a link is sound, whatever the demand. If it is zero, every limit counts.
 	ThinBelow uint64                 `json:",omitempty"`
@@ -60,6 +60,8 @@ type Rival struct {
 	Urgent bool // requests go unserved, or seats would be lost, until it does
 	// Outside says that its advantage lies only in its links to entry points, and is no more than a thief at one can feign.
 	Outside bool
+	// ForSpeed says that its only advantage is a slightly shorter wait, which no fault explains.
+	ForSpeed bool
 }
 
 // Survey is the zero value unless this site leads. It shares nothing that the core will modify.
@@ -86,7 +88,7 @@ func (n *Node) survey(fit quorum.HostSet) Survey {
 	s := Survey{
 		Voters: m.Voters, Outgoing: m.Outgoing, Sites: n.cfg.Sites | m.Sites, Fit: fit, Eligible: m.Voters.Sites | m.Voters.Panel,
 		Reach: map[quorum.Host]protocol.Reach{n.cfg.Host: n.reach()}, Disks: map[quorum.Host]time.Duration{n.cfg.Host: n.syncs.Latency(n.awake, n.diskWait())},
-		Demand: n.measured.Demand, ThinBelow: n.cfg.Timing.ThinBelow(), Slow: n.slowDisks(), Noise: n.noise(), Names: n.cfg.Names, Regions: n.cfg.Regions,
+		Demand: n.measured.Demand, ThinBelow: n.cfg.Timing.ThinBelow(), Lateness: n.late, Noise: n.noise(), Names: n.cfg.Names, Regions: n.cfg.Regions,
 	}
 	for h := range n.others().All() {
 		s.Disks[h] = n.links[h].disk

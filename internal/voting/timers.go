@@ -55,12 +55,12 @@ func (n *Node) grantAsked() time.Duration {
 }
 
 // WriteFloor is the least round trip to an entry point and then to a quorum, or zero if this site does not lead.
-// It is timed with small messages that pass the queues of writes.
+// It is timed with small messages that pass the queues of writes. A slow disk that every write needs is no queue either.
 func (n *Node) WriteFloor(entry quorum.Host) time.Duration {
 	if n.lead == nil {
 		return 0
 	}
-	floor := n.quorumRoundTrip()
+	floor := n.quorumRoundTrip() + n.AwaitedSyncs()
 	if l := n.links[entry]; l != nil {
 		floor += l.RoundTrip()
 	}
@@ -152,5 +152,9 @@ func (n *Node) lagAllowed(h quorum.Host) time.Duration {
 	if n.links[h] == nil {
 		return stall
 	}
-	return min(max(stall+n.resendAllowance(h), 8*n.links[h].RoundTrip()), 2*stall)
+	least := stall
+	if n.late.Needed.Has(h) && n.awake-n.lead.peers[h].syncedAt < stall {
+		least = n.cfg.Timing.lastCopyLag() // its disk is slow, but at work
+	}
+	return min(max(least, stall+n.resendAllowance(h), 8*n.links[h].RoundTrip()), 2*stall)
 }

@@ -43,7 +43,7 @@ func serve(ctx context.Context, p process.Config) error {
 	if role := p.Self.Role(); role == cluster.RoleLog || role == cluster.RoleStore {
 		var starvation machine.Starvation
 		go starvation.Run(ctx)
-		p.Starvation = starvation.Percent
+		p.Starvation, p.Stolen = starvation.Percent, starvation.Stolen
 	}
 	switch p.Self.Role() {
 	case cluster.RoleLog:

@@ -1,6 +1,7 @@
 package clustersim
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
+	"holdout/internal/lab/respclient"
 	"holdout/internal/lab/simnet"
 	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
@@ -158,12 +160,91 @@ func TestWritesPassAFollowersSlowDisk(t *testing.T) {
 	slowLogStory(t, nil, "ash/log", 500*time.Millisecond)
 }
 
+// Payments could not meet their 2 s with such a disk, so it costs the second copy.
 func TestTheLeaderOfTheLastTwoHasASlowDisk(t *testing.T) {
-	slowLogStory(t, []string{"chi", "dal"}, "chi/log", 500*time.Millisecond)
+	slowLogStory(t, []string{"chi", "dal"}, "chi/log", 1100*time.Millisecond)
 }
 
 func TestTheFollowerOfTheLastTwoHasASlowDisk(t *testing.T) {
-	slowLogStory(t, []string{"chi", "dal"}, "dal/log", 500*time.Millisecond)
+	slowLogStory(t, []string{"chi", "dal"}, "dal/log", 1100*time.Millisecond)
+}
+
+func TestTheLastTwoKeepTheirVotesWhilePaymentsMeetTheirDeadline(t *testing.T) {
+	for _, log := range []cluster.Process{"chi/log", "dal/log"} {
+		t.Run(log.Place(), func(t *testing.T) {
+			calmStory(t, []string{"chi", "dal"}, func(w *world) {
+				w.expectAtMost(0, 0, func() {
+					w.node(log).SlowDisk(500 * time.Millisecond)
+					w.expectPrompt(8 * time.Second)
+					w.expectInStatus(worksAround, fmt.Sprintf("The disk of %s takes", log))
+					w.node(log).SlowDisk(0)
+				})
+			})
+		})
+	}
+}
+
+// steadyBytes is what expectPrompt adds to the log in a second.
+const steadyBytes = 800_000
+
+// expectPrompt sends writes at a fixed rate, however late the answers are. None may wait over 2 s from when it was due.
+func (w *world) expectPrompt(period time.Duration) {
+	const every, valueBytes = 10 * time.Millisecond, 400
+	batches, batch := int(period/every), steadyBytes/valueBytes/int(time.Second/every)/len(w.gateways)
+	slowest, began := make([]time.Duration, len(w.gateways)), w.now()
+	var clients sync.WaitGroup
+	for i, g := range w.gateways {
+		conn, err := w.dialCrowd(g)
+		if err != nil {
+			w.fail(Crashed, "%v", err)
+		}
+		defer conn.Close()
+		clients.Go(func() {
+			for n := range batches {
+				// Without a payment this would be a bulk load, which goes at the pace of the slowest voter.
+				commands := respclient.AppendCommand(nil, "TRANSFER", fmt.Sprint("steady:", g.Entry, n), "nobody", "nobody else", "1")
+				for k := range batch { // an entry has only the last write to each key
+					commands = respclient.AppendCommand(commands, "SET", fmt.Sprint("steady:", g.Entry, n%100, ":", k), strings.Repeat("x", valueBytes))
+				}
+				time.Sleep(began + time.Duration(n)*every - w.now())
+				_, _ = conn.Write(commands) // its reader notices a failure
+			}
+		})
+		clients.Go(func() {
+			for n, in := 0, bufio.NewReader(conn); n < batches*(batch+1); n++ {
+				if reply, err := respclient.Skip(in); err != nil || reply != "+OK" && !strings.HasPrefix(reply, "-NOACCOUNT") {
+					slowest[i] = never
+				}
+				slowest[i] = max(slowest[i], w.now()-began-time.Duration(n/(batch+1))*every)
+			}
+		})
+	}
+	w.run(period + 2*time.Second)
+	clients.Wait()
+	if w.tracef("story", "the slowest writes took %v", slowest); slices.Max(slowest) > 2*time.Second {
+		w.failWithStatus(worksAround, "the slowest writes at each gateway took %v", slowest)
+	}
+}
+
+// Such a disk syncs as quickly as any while it has bytes left, so its best reading never shows it.
+func TestADiskThatCapsTheRateIsWorkedAround(t *testing.T) {
+	for name, c := range map[string]struct {
+		sites []string
+		log   cluster.Process
+	}{"the leader's": {nil, "chi/log"}, "the only follower's": {[]string{"chi", "dal"}, "dal/log"}} {
+		t.Run(name, func(t *testing.T) {
+			calmStory(t, c.sites, func(w *world) {
+				voters := len(w.leader.seen.log.Voters)
+				w.run(10 * time.Second) // the last handover may have left a backlog, for all that the leader knows
+				w.calmSince.Store(int64(never))
+				w.node(c.log).CapDisk(steadyBytes * 8 / 10)
+				w.expectPrompt(10 * time.Second)
+				w.expectInStatus(worksAround, fmt.Sprintf("The disk of %s takes", c.log))
+				w.node(c.log).CapDisk(0)
+				w.awaitArrangement("", voters)
+			})
+		})
+	}
 }
 
 // starve holds up all that a process sends and receives, for 90 ms in every 100. A second later, its meter shows that.

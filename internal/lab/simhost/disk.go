@@ -21,6 +21,7 @@ type disk struct {
 
 	stalled atomic.Bool
 	slowBy  atomic.Int64 // a time.Duration
+	quota   atomic.Pointer[quota]
 	// trap, if set, is called once, in the middle of the process's next sync.
 	trap atomic.Pointer[func()]
 	// renaming makes a rename one step. In a MemFS it is two, and a sync of the directory could come between.
@@ -81,13 +82,40 @@ func (d *disk) wrap(name string, f vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &file{f, d, strings.Contains(name, "/wal/") || strings.HasSuffix(name, "/state")}, nil
+	return &file{File: f, disk: d, slow: strings.Contains(name, "/wal/") || strings.HasSuffix(name, "/state")}, nil
 }
 
 type file struct {
 	vfs.File
 	disk *disk
 	slow bool
+
+	unsynced atomic.Int64 // bytes
+}
+
+func (f *file) WriteAt(b []byte, offset int64) (int, error) {
+	f.unsynced.Add(int64(len(b)))
+	return f.File.WriteAt(b, offset)
+}
+
+// A quota grants a disk its bytes in portions, as a cloud does. Syncs are quick until a portion is spent, and then wait for the next.
+type quota struct {
+	bytesPerSecond int64
+
+	mu    sync.Mutex
+	spent time.Time // up to when
+}
+
+const portionEvery = 400 * time.Millisecond
+
+func (q *quota) spend(bytes int64) (wait time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if portion := time.Now().Truncate(portionEvery); q.spent.Before(portion) {
+		q.spent = portion
+	}
+	q.spent = q.spent.Add(time.Duration(bytes) * time.Second / time.Duration(q.bytesPerSecond))
+	return time.Until(q.spent.Truncate(portionEvery))
 }
 
 func (f *file) SyncData() error { return f.Sync() }
@@ -96,6 +124,9 @@ func (f *file) Sync() error {
 	d := f.disk
 	if trap := d.trap.Swap(nil); trap != nil {
 		(*trap)()
+	}
+	if bytes, q := f.unsynced.Swap(0), d.quota.Load(); f.slow && q != nil {
+		time.Sleep(q.spend(bytes))
 	}
 	if f.slow {
 		for time.Sleep(d.syncTime + time.Duration(d.slowBy.Load())); d.stalled.Load(); {

@@ -236,6 +236,17 @@ func (m *Machine) SlowDisk(extra time.Duration) {
 	}
 }
 
+// CapDisk lets those syncs carry only so many bytes a second, until a restart. Zero lifts the cap.
+func (m *Machine) CapDisk(bytesPerSecond int64) {
+	var q *quota
+	if bytesPerSecond != 0 {
+		q = &quota{bytesPerSecond: bytesPerSecond}
+	}
+	if m.current != nil {
+		m.current.disk.quota.Store(q)
+	}
+}
+
 // ReportStarvation sets what the process measures of that. It slows nothing by itself.
 func (m *Machine) ReportStarvation(percent uint8) { m.starvation.Store(uint32(percent)) }
 

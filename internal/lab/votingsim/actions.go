@@ -34,6 +34,7 @@ var setupRules = []prose.Rule[action]{
 	{Form: "the clients carry on", Means: func(t *telling) { t.clients.idle = false }},
 	{Form: "the leader takes {number} writes, {number} a second", Means: func(t *telling) { t.flood(t.number(), 0, t.number()) }},
 	{Form: "the leader takes {number} writes of {number} bytes, {number} a second", Means: func(t *telling) { t.flood(t.number(), t.number(), t.number()) }},
+	{Form: "a burst needs {fraction}% of an executor", Means: func(t *telling) { t.beginBurst(t.fraction() / 100) }},
 	{Form: "we start counting", Means: func(t *telling) {
 		t.counted = tally{t.judge.changes, t.judge.leaderChanges, len(t.said)}
 	}},
@@ -49,6 +50,10 @@ var hostRules = []prose.Rule[action]{
 	{Form: "{hosts} (is|are) frozen", Means: toEach((*host).freeze)},
 	{Form: "{hosts} thaws?", Means: toEach((*host).thaw)},
 	{Form: "{hosts} resumes?", Means: toEach((*host).resume)},
+	{Form: "the hosts of {hosts} take {fraction}% of their time", Means: func(t *telling) {
+		set, share := t.who(), t.fraction()/100
+		t.each(set, func(h *host) { h.stolen = share })
+	}},
 	{Form: "{hosts} is asked to hand over to {hosts}", Means: func(t *telling) {
 		from, to := t.someone(), t.someone()
 		t.each(from, func(h *host) { h.handOver(listed(to)[0]) })

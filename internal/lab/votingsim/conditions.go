@@ -13,6 +13,10 @@ var conditionRules = []prose.Rule[condition]{
 		from := t.now
 		return func() bool { return t.clients.newestCall > from }
 	}},
+	{Form: "no write of the burst has waited over {time}", Means: func(t *telling) func() bool {
+		limit := t.time()
+		return func() bool { return t.burst.longest <= limit }
+	}},
 	{Form: "nothing is answered", Means: func(t *telling) func() bool {
 		from := t.now
 		return func() bool { return max(t.clients.newestCall, t.clients.newestRead) <= from }

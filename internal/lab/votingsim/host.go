@@ -38,6 +38,7 @@ type host struct {
 
 	process process // nil while the host is down
 	starts  int
+	stolen  float64 // the share of its time that its own host takes
 	paused  bool
 	unread  []func()
 

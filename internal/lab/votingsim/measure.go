@@ -34,6 +34,7 @@ func (s *site) measure(seen voting.Measurements) {
 	if short := where(allHosts, func(h quorum.Host) bool { return s.w.hosts[h] != nil && s.w.hosts[h].stores.short }); short != 0 {
 		next.Room = []quorum.HostSet{allHosts &^ short}
 	}
+	s.measureCores(&next)
 	next.GatewayTrips = map[quorum.Host]time.Duration{}
 	for entry := range next.Gateways.All() {
 		next.GatewayTrips[entry] = s.w.net.links[s.id][entry].delay + s.w.net.links[entry][s.id].delay

@@ -22,7 +22,9 @@ func TestTheLastButOneSiteKeepsItsVoteWithASlowDisk(t *testing.T) {
 	if err := tellWith(story, 100); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, "slow-disk-leaves-one-copy", `"Within 9 s, writes resume": it does not happen`, tellWith(story, 500))
+	if err := tellWith(story, 500); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestAFloodCostsNoCopyUnderTheDefaultLinkRate(t *testing.T) {
@@ -75,5 +77,7 @@ func TestTheLeadDoesNotFollowSmallChangesOfLatency(t *testing.T) {
 	if err := tell(42); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, "lead-moves-for-small-gains", `"The leader has changed at most 1 times"`, tell(54))
+	if err := tell(54); err != nil {
+		t.Fatal(err)
+	}
 }

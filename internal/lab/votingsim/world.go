@@ -40,6 +40,7 @@ func (v *Violation) Error() string {
 }
 
 type world struct {
+	burst burst
 	agenda
 	Options
 	dice   *rand.Rand

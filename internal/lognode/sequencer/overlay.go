@@ -147,7 +147,7 @@ func (s *Sequencer) movePin() {
 // would grow, and reads, which wait for the stores, would starve.
 func (s *Sequencer) storesLag() bool {
 	oldest := s.overlay.firstAfter(s.now.Routes.Applied)
-	return s.overlay.bytes >= s.limits.OverlayBytes || oldest != nil && s.now.Now-oldest.proposedAt > s.limits.StoreLag
+	return s.overlay.bytes >= s.limits.OverlayBytes || oldest != nil && s.now.Now-oldest.proposedAt > s.limits.StoreLag+s.now.AwaitedSyncs
 }
 
 const (

@@ -44,6 +44,7 @@ const worthMoving = 3 * time.Millisecond
 
 // worthHaste is the gain from which the lead leaves a slow disk without waiting for calm. It is what a slow part may cost a write.
 // At the peak, the gateways' windows also shrink meanwhile, so each second of waiting leaves a backlog.
+// A smaller gain from the network is one for speed, and such moves are rationed.
 const worthHaste = 50 * time.Millisecond
 
 // Advise is the cluster's voting.Policy.
@@ -67,7 +68,8 @@ func advise(s *voting.Survey, witnessOnly hosts) voting.Advice {
 		}
 	}
 	slices.SortStableFunc(options, func(a, b arrangement) int {
-		return cmp.Or(g.compare(b, a), prefer(g.Starved.Has(a.leader), g.Starved.Has(b.leader)), cmp.Compare(a.wait, b.wait))
+		return cmp.Or(g.compare(b, a), prefer(g.Starved.Has(a.leader), g.Starved.Has(b.leader)), prefer(g.Slow[a.leader] != 0, g.Slow[b.leader] != 0),
+			g.lost(a.leader)-g.lost(b.leader), cmp.Compare(a.wait, b.wait))
 	})
 	for _, a := range options {
 		advice.Ranking = append(advice.Ranking, a.leader)
@@ -117,7 +119,7 @@ func (g *graph) challenge(a, present arrangement) voting.Rival {
 	switch gain := present.wait - a.wait; {
 	case !a.viable || g.compare(a, present) < 0:
 	case !g.quick.Has(present.leader):
-		r.Reason = g.flaw(a.leader, present.leader)
+		r.Reason, r.Outside = g.WhySlow(present.leader), false
 	case !present.viable:
 		r.Reason = "its links to a quorum are too slow or lossy"
 	case a.served > present.served:
@@ -126,6 +128,8 @@ func (g *graph) challenge(a, present arrangement) voting.Rival {
 		r.Reason = fmt.Sprintf("losing %s would stop writes, and %s can do better", g.Named(present.fatal.named), name)
 	case g.relieves(a.leader, present.leader): // before the next, since a starved leader's links look poor, and that move can wait
 		r.Reason, r.Outside = fmt.Sprintf("its log or a store is kept from running for %d%% of the time", g.Reach[present.leader].Starvation), false
+	case g.outruns(a.leader):
+		r.Reason, r.Outside = fmt.Sprintf("writes queue for its cores, of which its host takes %d%%", g.Stolen), false
 	case a.reach > present.reach:
 		r.Reason = fmt.Sprintf("its links to %s are cut, slow or thin, and those of %s are sound", g.Named(g.feeds[a.leader]&^g.feeds[present.leader]|g.ample[a.leader]&^g.ample[present.leader]), name)
 		// Haste must be able to save a seat. A voter that has died, as after any failover, loses its seat under every leader.
@@ -133,11 +137,11 @@ func (g *graph) challenge(a, present arrangement) voting.Rival {
 		r.Urgent = atRisk&g.usable(a.leader) != 0
 	case a.whole != present.whole:
 		r.Reason = "its copy has a hole"
-	case g.Starved.Has(a.leader) || g.Starved.Has(present.leader) || g.shorterOfCores(a.leader, present.leader):
+	case g.Starved.Has(a.leader) || g.Starved.Has(present.leader) || g.shorterOfCores(a.leader, present.leader) || g.Slow[a.leader] != 0:
 	case !g.Cold.Has(a.leader) && gain >= max(worthMoving, present.wait/20, g.Noise):
-		r.Reason, r.Urgent = fmt.Sprintf("writes wait %d ms less at %s", gain.Milliseconds(), name), false
+		r.Reason, r.Urgent, r.ForSpeed = fmt.Sprintf("writes wait %d ms less at %s", gain.Milliseconds(), name), false, gain < worthHaste
 		if g.Slow[present.leader] != 0 {
-			r.Reason, r.Urgent = g.slowDisk(present.leader), gain >= worthHaste
+			r.Reason, r.Urgent, r.ForSpeed = g.WhySlow(present.leader), gain >= worthHaste, false
 		}
 	}
 	return r
@@ -151,6 +155,20 @@ func (g *graph) relieves(site, leader host) bool {
 	}
 	farBetter := where(g.Contenders&g.Fit, func(h host) bool { return g.runsTwiceAsMuch(h, leader) })
 	return farBetter.Has(site) || farBetter != 0 && g.shorterOfCores(leader, site)
+}
+
+// outruns reports that writes queue for the leader's cores, and that a site has a tenth more time to run.
+// Such moves are 10 s apart at least, so each gains a second of work, which is more than its pause costs.
+func (g *graph) outruns(site host) bool {
+	return !g.Cold.Has(site) && g.Slow[site] == 0 && 10*(100-int(g.Reach[site].Starvation)) >= 11*(100-int(g.Stolen))
+}
+
+// lost is the tenths of its time that a site loses. While cores cap the rate, that counts for more than its place.
+func (g *graph) lost(site host) int {
+	if g.Stolen == 0 {
+		return 0
+	}
+	return int(g.Reach[site].Starvation) / 10
 }
 
 // shorterOfCores reports that a site is short of cores, and loses over twice as much time as another.

@@ -57,7 +57,7 @@ type graph struct {
 // in part, but a promise counts on none that is unproven or loses probes, or is known to be a trickle in either direction, or to carry only some requests.
 func newGraph(s *voting.Survey, margin float64) *graph {
 	wary := margin > 1
-	g := &graph{Survey: s, quick: ^hosts(0), fatal: map[quorum.Half]losses{}}
+	g := &graph{Survey: s, quick: ^s.Capping, fatal: map[quorum.Half]losses{}}
 	disks := s.Slow
 	if wary {
 		disks = s.Disks
@@ -67,7 +67,7 @@ func newGraph(s *voting.Survey, margin float64) *graph {
 		if s.Sites.Has(h) {
 			limit = voting.SlowestLog
 		}
-		if sync > time.Duration(float64(limit)/margin) {
+		if sync > time.Duration(float64(limit)/margin) && (wary || !s.Needed.Has(h)) {
 			g.quick &^= one(h)
 		}
 	}
@@ -180,7 +180,7 @@ func (g *graph) flaw(leader, h host) string {
 	from := g.name(leader)
 	switch {
 	case !g.quick.Has(h):
-		return g.slowDisk(h)
+		return g.WhySlow(h)
 	case !g.Reach[leader].Hears.Has(h):
 		return "it is out of touch with " + from
 	case l.RoundTrip > slowest:
@@ -189,10 +189,6 @@ func (g *graph) flaw(leader, h host) string {
 		return fmt.Sprintf("over %d%% of probes from %s are lost or late", lossiest, from)
 	}
 	return fmt.Sprintf("its link from %s carries %.3g Mbit/s, and the log takes %.3g", from, mbits(l.Capacity.Out), mbits(g.Demand.Log))
-}
-
-func (g *graph) slowDisk(h host) string {
-	return fmt.Sprintf("its disk takes %d ms to sync", g.Slow[h].Milliseconds())
 }
 
 func mbits(bytes uint64) float64 { return float64(bytes) * 8 / 1e6 }

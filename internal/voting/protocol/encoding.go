@@ -188,7 +188,10 @@ func (m *Probe) append(b []byte) []byte {
 	return b
 }
 
-func (m *Probe) fields(f *codec.Fields) { codec.UintField(f, 1, &m.Reach.Starvation) }
+func (m *Probe) fields(f *codec.Fields) {
+	codec.UintField(f, 1, &m.Reach.Starvation)
+	codec.BoolField(f, 2, &m.Settled)
+}
 
 func (m *ProbeReply) append(b []byte) []byte {
 	b = codec.AppendFields(append(b, tagProbeReply), m.fields)
@@ -301,7 +304,7 @@ func (r reader) body() Body {
 		m := &Probe{Sent: r.duration(), Resigned: r.term(), Last: r.position(), Applied: r.position(), Released: r.position(),
 			Retiring: r.Bool(), Demand: Demand{Log: r.Uint(), Requests: r.Uint(), Replies: r.Uint()}, Reach: r.reach()}
 		lendMark(m.Last, &m.Applied, &m.Released)
-		m.Reach.Starvation = added.Reach.Starvation
+		m.Reach.Starvation, m.Settled = added.Reach.Starvation, added.Settled
 		return m
 	case tagProbeReply:
 		m := &ProbeReply{}

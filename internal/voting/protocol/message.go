@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/quorum"
 )
@@ -26,6 +27,18 @@ func (m Message) FromSuspect() bool {
 		return b.Suspect
 	}
 	return false
+}
+
+// InFormat leaves out what a host that runs in the given format could not read.
+func (m Message) InFormat(active format.Version) Message {
+	if active >= format.Sixth {
+		return m
+	}
+	if b, ok := m.Body.(*Probe); ok && b.Settled {
+		older := *b
+		older.Settled, m.Body = false, &older
+	}
+	return m
 }
 
 // Body is a pointer to one of the types below. It is never modified once sent.
@@ -121,6 +134,7 @@ type Probe struct {
 	Reach    Reach
 	Demand   Demand
 	Retiring bool // by its own layout, which may be newer than the leader's
+	Settled  bool // it has lately given up the lead, which is not to move for speed. Since format.Sixth
 }
 
 // Reach is how well a site is placed to lead.

@@ -3,6 +3,7 @@
 The cluster starts. Sea takes the lead. Sea is told to keep the lead.
 The stores of chi are cold. Sea is told that the lead may move.
 Within 15 s, dal leads.
-For 1 min, dal still leads.
+# For the first ten of these minutes, no second move for speed is allowed in any case.
+For 11 min, dal still leads.
 The stores of chi recover.
 Within 15 s, chi leads.
