@@ -298,6 +298,7 @@ func (sh *shard) noteNetworkFloor(floor time.Duration) {
 	for _, g := range sh.gates.all() {
 		g.window.SetNetworkFloor(floor) // a read needs no more round trips than a write
 	}
+	sh.gates.writes.window.AllowForSyncs()
 	switch {
 	case floor < sh.networkFloor || sh.networkFloor == 0:
 		sh.networkFloor = floor

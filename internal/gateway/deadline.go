@@ -64,7 +64,7 @@ func (sh *shard) nextLook(asked *request) time.Duration {
 
 // giveUp answers a request that the cluster has not. It must be the first unanswered.
 func (p *pipeline) giveUp(r *request, reason string) {
-	p.shard.timeAnswer(r)
+	p.timeAnswer(r)
 	p.shard.noteFailure(r, "they meet their deadline")
 	if r.Write && r.Sent {
 		p.shard.counts.Unknown++

@@ -19,7 +19,7 @@ func TestAGatewayTellsTheLogsOfLateWritesUnlessTheyMayBeOfAnOlderRelease(t *test
 		sh.lock()
 		var slow request
 		slow.Write, slow.Came, slow.Merged = true, sh.now-time.Minute, 100
-		sh.timeAnswer(&slow)
+		(&pipeline{shard: sh}).timeAnswer(&slow)
 		sh.unlock()
 		told := func() bool {
 			return slices.ContainsFunc(seen[*wire.Hello](w), func(h *wire.Hello) bool { return h.WritesLate })

@@ -55,11 +55,15 @@ func (sh *shard) addGates(all map[string]gatewayapi.Gate, shards int) {
 }
 
 // timeAnswer counts a command that went to the cluster, or was given up.
-func (sh *shard) timeAnswer(answered *request) {
+func (p *pipeline) timeAnswer(answered *request) {
+	sh := p.shard
 	latency := &sh.readLatency
 	if answered.Write {
 		latency = &sh.writeLatency
 		sh.lateness.Observe(sh.now-answered.Came, 1+uint64(answered.Merged))
+		if answered.payment && p.staging.closed.Load() && sh.gates.writes.window.AwaitsSyncs() {
+			sh.lateness.NoteHeldBack()
+		}
 	}
 	latency.Observe(sh.now-answered.Came, 1+uint64(answered.Merged))
 }

@@ -438,7 +438,7 @@ func (p *pipeline) answer(r *request) {
 	} else {
 		p.emit(r)
 		if p.noteAnswer(r); r.Text == nil {
-			p.shard.timeAnswer(r)
+			p.timeAnswer(r)
 		}
 		if p.dropReply(r); r.preview != nil {
 			p.leavePreview(r)

@@ -54,7 +54,7 @@ func (n *Node) waitsFor(sites quorum.HostSet) bool {
 }
 
 // linksFell reports that writes wait for links which have become too thin for what they had just carried.
-// Busy cores at either end make a link read like that too, and starvation.go deals with those.
+// Busy cores at either end make a link read like that too, and slowparts.go deals with those.
 func (n *Node) linksFell() bool {
 	return n.waitsFor(n.limited().Where(func(h quorum.Host) bool {
 		limit := n.measured.Capacity[h].Out

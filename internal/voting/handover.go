@@ -104,7 +104,7 @@ func (n *Node) giveWay(reason string) bool {
 func (n *Node) makeWay() *handover {
 	leaving, insufficient := n.whyLeaving(n.cfg.Host), n.copy.WhyInsufficient()
 	stalled := n.diskWait() > 2*n.cfg.Timing.Lately // early enough for its successor to drop it after Stall
-	if n.AwaitedSyncs() != 0 { // a successor would wait for this disk too, so two slow syncs in a row are no stall
+	if n.AwaitedSyncs() != 0 {                      // a successor would wait for this disk too, so two slow syncs in a row are no stall
 		stalled = n.syncs.Latency(n.awake, n.diskWait()) > 2*n.cfg.Timing.Lately
 	}
 	if leaving == "" && insufficient == "" && !stalled {

@@ -28,6 +28,8 @@ const (
 	// SlowestLog is the longest sync with which a slow disk keeps its site's vote, if two others have theirs. A write that begins
 	// a new segment of the log takes three syncs, and may wait for a fourth; and a second's wait counts as a stall.
 	SlowestLog = 250 * time.Millisecond
+	// awaitedSyncs is how many a write may wait for: two at the disk, and a third at a gateway, whose answers come in bursts.
+	awaitedSyncs = 3
 )
 
 // Lateness says which hosts are late, and why. It never changes once it is made.
@@ -93,10 +95,10 @@ func (n *Node) lateness() (late Lateness) {
 	if l := n.lead; l != nil {
 		unavoidable := (n.members.VotingSites() & hears).Where(func(h quorum.Host) bool { return n.waitsFor(quorum.Hosts(h)) })
 		for _, sync := range n.slowDisks(unavoidable, (*hoststat.Disk).Worst, (*hoststat.Disk).Worst) {
-			late.awaited = max(late.awaited, min(3*sync, n.cfg.Timing.Stall))
+			late.awaited = max(late.awaited, min(awaitedSyncs*sync, n.cfg.Timing.lastCopyLag()))
 		}
 		var inTheWay quorum.HostSet
-		if n.writesQueue(n.cfg.Timing.Stall) { // a copy is worth a longer wait than the lead
+		if n.writesQueue(lasting) {
 			inTheWay = unavoidable.Without(n.cfg.Host)
 		}
 		// A leader that was handed the lead has yet to work off its predecessor's backlog. Waiting for that
@@ -120,7 +122,8 @@ func (n *Node) lateness() (late Lateness) {
 // lastCopyLag is how long writes wait for the last but one copy. A drop that follows still lets a payment meet its 2 s.
 func (t Timing) lastCopyLag() time.Duration { return t.Stall * 4 / 3 }
 
-// lasting is longer than a stall of a second shows in a disk's mean.
+// lasting is longer than a stall of a second shows in a disk's mean. Writes must queue for as long before a copy is given up for them,
+// since the gateways need a few round trips to widen their windows for a disk that is only late.
 const lasting = 2500 * time.Millisecond
 
 func with[V any](m map[quorum.Host]V, h quorum.Host, v V) map[quorum.Host]V {
@@ -134,7 +137,7 @@ func with[V any](m map[quorum.Host]V, h quorum.Host, v V) map[quorum.Host]V {
 // writesQueue reports that the gateways have been complaining for so long, and still are.
 // They complain as they answer, so a wait for a slow disk is no break.
 func (n *Node) writesQueue(length time.Duration) bool {
-	longestBreak := n.cfg.Timing.Lately + n.AwaitedSyncs() + n.disks[n.cfg.Host].Worst()
+	longestBreak := n.cfg.Timing.Lately + max(n.late.awaited/awaitedSyncs, n.disks[n.cfg.Host].Worst())
 	return n.queue.last != 0 && n.awake-n.queue.last <= longestBreak && n.queue.last-n.queue.first >= length
 }
 
@@ -169,6 +172,74 @@ func (n *Node) holdingUpByDisk() quorum.HostSet {
 	return sites
 }
 
-// AwaitedSyncs is what a slow disk may add to a write, if no quorum can do without it: two syncs, and a third at a gateway, whose answers come in bursts.
+// AwaitedSyncs is what a slow disk may add to a write, if no quorum can do without it.
 // It goes by the worst reading, since the gateways would have narrowed their windows by the time that the best had risen.
 func (n *Node) AwaitedSyncs() time.Duration { return n.late.awaited }
+
+// A site is starved if its machines keep its log, or one of its stores, from running for most of the time. The policy then moves
+// the lead to a site that is not. But under equal quotas the cause may be the load, which would starve each leader in turn.
+//
+// Invariant: once starvation has followed the lead from one site to the next, it moves the lead no more until it has been gone for a while.
+
+const (
+	// Starved is the percentage of the time from which a site is. On saturated cores, a process loses far less to its own work.
+	Starved = 50
+	// ShortOfCores is the percentage from which that may explain a site's slowness. It is well under Starved, so that the
+	// lead does not return to a site that is barely better.
+	ShortOfCores = Starved / 2
+	// followsWithin is how soon after one leader the next must be starved, for the load to be blamed.
+	// It covers a handover and the new leader's first readings, and is less than the 15 s between two failures.
+	followsWithin = 10 * time.Second
+	// loadBlamedFor is as long as a host's lapses are held against it.
+	loadBlamedFor = 2 * time.Minute
+	// A site that has lost the lead while starved is not given it back for speed for outOfFavourFor, and twice as long each
+	// time, up to longestOutOfFavour times that. Busy neighbours come and go for minutes, and each move pauses writes.
+	outOfFavourFor, longestOutOfFavour = time.Minute, 16
+)
+
+// starvedLeader is the last that a site has seen. Every site keeps that, since any may be the next.
+type starvedLeader struct {
+	host            quorum.Host
+	seen, loadUntil time.Duration
+}
+
+// starvation is the percentage of the time for which a site is kept from running, or zero if that is not known.
+func (n *Node) starvation(h quorum.Host) uint8 {
+	if h == n.cfg.Host {
+		return n.measured.Starvation
+	}
+	if theirs := n.gossip(h); theirs != nil {
+		return theirs.Reach.Starvation
+	}
+	return 0
+}
+
+func (n *Node) starved(h quorum.Host) bool { return n.starvation(h) >= Starved }
+
+// noteStarvation is called at each tick.
+func (n *Node) noteStarvation() {
+	leader, last := n.currentLeader(), &n.starvedLeader
+	if leader == 0 || !n.starved(leader) {
+		return
+	}
+	followed := last.host != 0 && last.host != leader && n.awake-last.seen < followsWithin
+	if n.starvedByLoad() || followed && !n.starved(last.host) {
+		last.loadUntil = n.awake + loadBlamedFor
+	}
+	if !followed {
+		last.host, last.seen = leader, n.awake
+	}
+}
+
+func (n *Node) starvedByLoad() bool { return n.awake < n.starvedLeader.loadUntil }
+
+// noteLostLead is called when another site is seen to lead.
+func (n *Node) noteLostLead(old quorum.Host) {
+	if n.links[old] != nil && n.starved(old) {
+		n.links[old].starved.Strike(n.awake, outOfFavourFor)
+	}
+}
+
+func (n *Node) outOfFavour(h quorum.Host) bool {
+	return n.links[h].starved.Waiting(n.awake, outOfFavourFor, longestOutOfFavour)
+}

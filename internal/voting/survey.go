@@ -26,7 +26,7 @@ type Survey struct {
 	Contenders quorum.HostSet // the voters that may be given the lead
 	Holed      quorum.HostSet // sites whose stores are missing or behind
 	Cold       quorum.HostSet // sites whose stores are filling their caches
-	Starved    quorum.HostSet `json:",omitempty"` // sites that are kept from running, unless the load is to blame: see starvation.go
+	Starved    quorum.HostSet `json:",omitempty"` // sites that are kept from running, unless the load is to blame: see slowparts.go
 	Suspects   quorum.HostSet
 	Voteless   quorum.HostSet `json:",omitempty"` // witnesses that answer the leader, but would elect no successor
 	Standbys   quorum.HostSet `json:",omitempty"` // the twins without a vote that are healthy, current and whole; none is Eligible

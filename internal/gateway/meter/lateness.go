@@ -14,6 +14,7 @@ const (
 type Lateness struct {
 	RoundTrip time.Duration // as of that greeting
 	late, all uint64
+	heldBack  bool
 }
 
 // Observe counts so many writes that have waited equally long.
@@ -23,8 +24,16 @@ func (l *Lateness) Observe(wait time.Duration, writes uint64) {
 	}
 }
 
+// NoteHeldBack is for a payment with more behind it than can be taken, while the round trip counts a slow disk's syncs.
+// Those are excused only while they cost no rate. The wait of the others may not show, since it can begin at their client.
+func (l *Lateness) NoteHeldBack() { l.heldBack = true }
+
 // Add takes in another shard's counts.
-func (l *Lateness) Add(other Lateness) { l.late, l.all = l.late+other.late, l.all+other.all }
+func (l *Lateness) Add(other Lateness) {
+	l.late, l.all, l.heldBack = l.late+other.late, l.all+other.all, l.heldBack || other.heldBack
+}
 
 // IsTooMuch reports whether writes count as late.
-func (l Lateness) IsTooMuch() bool { return l.late >= leastLateWrites && l.late*lateOneIn >= l.all }
+func (l Lateness) IsTooMuch() bool {
+	return l.heldBack || l.late >= leastLateWrites && l.late*lateOneIn >= l.all
+}

@@ -175,7 +175,7 @@ func TestTheLastTwoKeepTheirVotesWhilePaymentsMeetTheirDeadline(t *testing.T) {
 			calmStory(t, []string{"chi", "dal"}, func(w *world) {
 				w.expectAtMost(0, 0, func() {
 					w.node(log).SlowDisk(500 * time.Millisecond)
-					w.expectPrompt(8 * time.Second)
+					w.expectPrompt(8*time.Second, 800)
 					w.expectInStatus(worksAround, fmt.Sprintf("The disk of %s takes", log))
 					w.node(log).SlowDisk(0)
 				})
@@ -184,13 +184,13 @@ func TestTheLastTwoKeepTheirVotesWhilePaymentsMeetTheirDeadline(t *testing.T) {
 	}
 }
 
-// steadyBytes is what expectPrompt adds to the log in a second.
-const steadyBytes = 800_000
+// steadyWrites is about how many expectPrompt sends in a second.
+const steadyWrites = 1000
 
 // expectPrompt sends writes at a fixed rate, however late the answers are. None may wait over 2 s from when it was due.
-func (w *world) expectPrompt(period time.Duration) {
-	const every, valueBytes = 10 * time.Millisecond, 400
-	batches, batch := int(period/every), steadyBytes/valueBytes/int(time.Second/every)/len(w.gateways)
+func (w *world) expectPrompt(period time.Duration, valueBytes int) {
+	const every = 10 * time.Millisecond
+	batches, batch := int(period/every), steadyWrites/int(time.Second/every)/len(w.gateways)
 	slowest, began := make([]time.Duration, len(w.gateways)), w.now()
 	var clients sync.WaitGroup
 	for i, g := range w.gateways {
@@ -226,19 +226,20 @@ func (w *world) expectPrompt(period time.Duration) {
 	}
 }
 
-// Such a disk syncs as quickly as any while it has bytes left, so its best reading never shows it.
+// Such a disk syncs as quickly as any while it has bytes left, and the gateways' windows keep its queue short.
 func TestADiskThatCapsTheRateIsWorkedAround(t *testing.T) {
+	const valueBytes = 8000 // so that the load fills those windows, as the peak does
 	for name, c := range map[string]struct {
 		sites []string
 		log   cluster.Process
-	}{"the leader's": {nil, "chi/log"}, "the only follower's": {[]string{"chi", "dal"}, "dal/log"}} {
+	}{"the leader's": {[]string{"ash", "chi", "dal"}, "chi/log"}, "the only follower's": {[]string{"chi", "dal"}, "dal/log"}} {
 		t.Run(name, func(t *testing.T) {
 			calmStory(t, c.sites, func(w *world) {
 				voters := len(w.leader.seen.log.Voters)
 				w.run(10 * time.Second) // the last handover may have left a backlog, for all that the leader knows
 				w.calmSince.Store(int64(never))
-				w.node(c.log).CapDisk(steadyBytes * 8 / 10)
-				w.expectPrompt(10 * time.Second)
+				w.node(c.log).CapDisk(steadyWrites * valueBytes * 6 / 10)
+				w.expectPrompt(6*time.Second, valueBytes)
 				w.expectInStatus(worksAround, fmt.Sprintf("The disk of %s takes", c.log))
 				w.node(c.log).CapDisk(0)
 				w.awaitArrangement("", voters)

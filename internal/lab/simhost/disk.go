@@ -106,7 +106,7 @@ type quota struct {
 	spent time.Time // up to when
 }
 
-const portionEvery = 400 * time.Millisecond
+const portionEvery = 100 * time.Millisecond
 
 func (q *quota) spend(bytes int64) (wait time.Duration) {
 	q.mu.Lock()
