@@ -1,4 +1,4 @@
-# Pipelines that overload a gateway from their first second are never shed
+# Pipelines that overload a gateway from their first second were never shed
 
 **Who found it.** An independent model testing the clients' commands.
 
@@ -15,8 +15,15 @@
 
 That load had 16 connections, each fed 130 commands a second for 15 s, as `redis-cli --pipe` is by a slow producer. Until its sockets are full, it sends just what the flood sends.
 
-**Still open.** Any rule that sheds the one in that time refuses the other, so the gateway goes on treating both as bulk loads.
+**Fix.** No rule can tell those two apart, so the question is only which to serve. We had chosen the load, and that was wrong: after an outage every connection is new, and the manual already said that a load with a fixed rate on eight connections can be refused.
+The gateway had half made the other choice, too. A backlog that grew to three times its first second's lost the restart of its deadlines, but was not shed, which is where the UNKNOWNs came from. That one sign now does both, so a connection's past no longer decides its class.
+A new connection that fills its socket within its first second does not show the sign. Its depth grows whenever the gateway makes room, as it does in an outage.
 
-**Test.** `TestAPipelineThatOverloadsFromItsStartIsShed` is expected to fail.
+**Cost.** A slow producer that feeds eight or more new pipelines faster than the cluster answers is now refused in part after about 4 s, as it was on used connections. So is a window that takes over 3 s to fill.
 
-Index: availability | pipelines that overload a gateway from their first second are never shed
+**What remains.** A flood that fills its sockets within about 3 s sends exactly what a bulk load sends. It is slowed, and keeps its deadlines' restart. It is shed only once its clients repeat payments or close connections.
+
+**Tests.** `TestAPipelineThatOverloadsFromItsStartIsShed`, and `TestAFloodOnNewConnectionsIsShedBeforeItMeetsItsDeadline`, in which commands waited over 4 s without the fix, and now wait under 1 s.
+`TestAPipelineIsABulkLoadUntilItDoesWhatABulkLoadCannot` had called this very flood a bulk load. Its bulk loads now keep a fixed window, or fill their sockets.
+
+Index: availability | pipelines that overloaded a gateway from their first second were never shed

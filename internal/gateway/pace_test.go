@@ -21,11 +21,29 @@ func TestAPipelineThatOverloadsFromItsStartIsShed(t *testing.T) {
 		now := time.Hour + time.Duration(sent)*25*time.Millisecond
 		profile.Arrive(admission.Arrival{Commands: 5, CommandBytes: 60, Came: now, Unanswered: 5 * sent, Idle: sent == 1, Waiting: sent > 1}, now)
 	}
-	var seen error
 	if profile.Class() == admission.Bulk {
-		seen = errors.New("it counts as a bulk load, which is never shed")
+		t.Error("it counts as a bulk load, which is never shed")
 	}
-	known.Bug(t, "cold-flood-is-never-shed", "never shed", seen)
+}
+
+// The clients repeat nothing and close nothing, so only their backlog shows what they are. It has room in their sockets for over 3 s.
+func TestAFloodOnNewConnectionsIsShedBeforeItMeetsItsDeadline(t *testing.T) {
+	for _, capacity := range []int{1, 8} {
+		for _, times := range []int{2, 4} {
+			f := limitedFlood(t, capacity, false)
+			flood := &service{sockets: f.dialMany(1, 32*capacity), timeout: time.Hour, attempts: 1, rate: times * capacity}
+			f.others = flood.step
+			f.run(f.deadline * 3 / 4)
+			for range 5 {
+				f.run(time.Second)
+				for _, s := range flood.sockets {
+					if s.unsent.Len() > 0 || s.waited() > 2*admission.LongWait {
+						t.Fatalf("at %d times a capacity of %d, a command has waited for %v, and %d wait in its client", times, capacity, s.waited(), s.unsent.Len())
+					}
+				}
+			}
+		}
+	}
 }
 
 func TestAPaymentBehindAnEXECWaitsForNoWATCH(t *testing.T) {

@@ -142,9 +142,10 @@ func (s *sender) send(times int, pause time.Duration, commands int, wait bool) {
 	}
 }
 
-// pay sends payments for a time, one a millisecond, of which so many in a hundred are seen in the given way.
+// pay sends payments for a time, one a millisecond with a thousand unanswered, of which so many in a hundred are seen in the given way.
 func (s *sender) pay(length time.Duration, percent int, seen Sighting) {
 	for n := range int(length / ms) {
+		s.unanswered = min(s.unanswered, 1000)
 		if s.send(1, ms, 1, true); n*percent%100 < percent {
 			s.Note(seen, s.now)
 		} else {
@@ -167,6 +168,12 @@ func TestAPipelineIsABulkLoadUntilItDoesWhatABulkLoadCannot(t *testing.T) {
 		s.Inherit(host, s.now)
 		s.send(1, ms, 100, true)
 	}
+	fromAfar := func(s *sender) { // its first bytes trickle in while TCP's window opens, and an outage later has the gateway read on
+		s.send(4, 70*ms, 100, true)
+		s.Arrive(Arrival{Commands: 100, CommandBytes: 100, Came: s.now, Unanswered: 500, Unread: 1000, Waiting: true}, s.now)
+		s.now += 2 * time.Second
+		s.send(300, ms, 100, true)
+	}
 	for name, test := range map[string]struct {
 		behave func(*sender)
 		want   Class
@@ -174,7 +181,9 @@ func TestAPipelineIsABulkLoadUntilItDoesWhatABulkLoadCannot(t *testing.T) {
 		"one command at a time":               {func(s *sender) { s.send(100, 50*ms, 1, false) }, Single},
 		"one command after a batch":           {func(s *sender) { s.send(1, ms, 1000, true); s.send(1, ms, 1, false) }, Single},
 		"two large commands, held back":       {func(s *sender) { s.send(1, ms, 2, true); s.HoldBack(true, 2, s.now) }, Bulk},
-		"behind from its start":               {func(s *sender) { s.send(1000, 20*ms, 10, true) }, Bulk},
+		"fills a window from its start":       {func(s *sender) { s.pay(20*time.Second, 0, First) }, Bulk},
+		"fills its socket from afar":          {fromAfar, Bulk},
+		"falls ever further behind":           {func(s *sender) { s.send(1000, 20*ms, 10, true) }, Paced},
 		"borrowed for one large batch":        {func(s *sender) { keepUp(s); s.send(8, 0, 100, true); s.send(100, 50*ms, 100, true) }, Bulk},
 		"sends on at its own pace":            {func(s *sender) { keepUp(s); s.send(10, 50*ms, 10, true) }, Paced},
 		"has caught up again":                 {func(s *sender) { keepUp(s); s.send(10, 50*ms, 10, true); keepUp(s); keepUp(s) }, Bulk},

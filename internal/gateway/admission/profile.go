@@ -56,13 +56,14 @@ type Profile struct {
 
 // run is what a connection has done since its client last had all its replies.
 type run struct {
-	began     time.Duration
-	sentUntil time.Duration // when the last of its known input came
-	bytes     int
-	pipelined bool // it has been deep, or held back
-	trickled  bool
-	outran    bool  // see Outruns
-	filled    int32 // its greatest depth within fillTime
+	began        time.Duration
+	sentUntil    time.Duration // when the last of its known input came
+	bytes        int
+	pipelined    bool // it has been deep, or held back
+	trickled     bool
+	outran       bool  // see Outruns
+	filled       int32 // its greatest depth within fillTime
+	filledSocket bool  // it filled its socket by then, from its start. Its depth then grows whenever the gateway or the kernel makes room
 
 	// Input that comes while the reader waits for an answer has no date yet. It shows only in that more is unread than ever.
 	mostUnread           int           // in bytes
@@ -101,7 +102,7 @@ func (p *Profile) Class() Class {
 func (p *Profile) Insatiable() bool { return p.Class() == Bulk && !p.steady() }
 
 // Outruns reports that the connection's backlog has gone on growing, as that of one batch or of a fixed window cannot.
-// That shows a client that keeps its pace even if it was behind from its start, and so has no usual depth and is never Paced.
+// That shows a client that keeps its pace even if it was behind from its start, and so has no usual depth. It makes the connection Paced.
 func (p *Profile) Outruns() bool { return p.outran }
 
 // SentOneBatch reports that the connection's whole backlog came in one short burst. So far it keeps no pace, even if it is Paced.
@@ -132,9 +133,9 @@ func (p *Profile) Arrive(a Arrival, now time.Duration) {
 	depth, behind := a.Unanswered+a.Unread, a.Waiting || p.backlogged(now)
 	p.pipelined = p.pipelined || depth >= DeepPipeline
 	if p.filled == 0 || now-p.began < fillTime {
-		p.filled = max(p.filled, int32(depth))
+		p.filled, p.filledSocket = max(p.filled, int32(depth)), p.filledSocket || !p.steady() && a.Unread*a.CommandBytes >= fullSocket
 	}
-	p.outran = p.outran || behind && p.trickled && depth > outgrowFactor*int(p.filled)
+	p.outran = p.outran || behind && p.trickled && !p.filledSocket && depth > outgrowFactor*int(p.filled)
 	if p.retrying && behind && p.score >= retryingScore { // the next retries may lie unread behind its backlog
 		p.retryingUntil = now + memory
 	}
@@ -145,6 +146,9 @@ func (p *Profile) Arrive(a Arrival, now time.Duration) {
 	case !p.steady():
 		p.samples, p.usual, p.peak = 0, 0, 0
 	case p.trickled && float32(depth) > outgrowFactor*p.usual:
+		p.pacedUntil = now + memory
+	}
+	if behind && p.outran {
 		p.pacedUntil = now + memory
 	}
 	p.paced = now < p.pacedUntil
