@@ -15,15 +15,17 @@
 
 That load had 16 connections, each fed 130 commands a second for 15 s, as `redis-cli --pipe` is by a slow producer. Until its sockets are full, it sends just what the flood sends.
 
-**Fix.** No rule can tell those two apart, so the question is only which to serve. We had chosen the load, and that was wrong: after an outage every connection is new, and the manual already said that a load with a fixed rate on eight connections can be refused.
-The gateway had half made the other choice, too. A backlog that grew to three times its first second's lost the restart of its deadlines, but was not shed, which is where the UNKNOWNs came from. That one sign now does both, so a connection's past no longer decides its class.
-A new connection that fills its socket within its first second does not show the sign. Its depth grows whenever the gateway makes room, as it does in an outage.
+**Fix.** No rule can tell those two apart, but the gateway had already judged them. A backlog that grew to three times its first second's lost the restart of its deadlines, and yet was not shed, which is where the UNKNOWNs came from.
+Such a connection is now paced once it is 4.5 s behind, which is nearly half of the default deadline, and for as long as its commands are then refused. A backlog that has grown so far would soon meet its deadline, so little is refused that would have been served.
+A new connection that fills its socket within its first second does not count as outgrowing it. Its depth grows whenever the gateway makes room, as it does in an outage.
 
-**Cost.** A slow producer that feeds eight or more new pipelines faster than the cluster answers is now refused in part after about 4 s, as it was on used connections. So is a window that takes over 3 s to fill.
+Our first version shed on the growth alone, after about 4 s. Two tests caught it. A modest host's backlog also grows behind another's burst on a thin link, and 183 of its payments were refused. And a storm was shed before its retries could be recognised.
+
+**Cost.** A slow producer that falls 4.5 s behind on eight or more new pipelines is now refused in part, as it was on used connections, and as the manual said. It used to be refused at 10 s.
 
 **What remains.** A flood that fills its sockets within about 3 s sends exactly what a bulk load sends. It is slowed, and keeps its deadlines' restart. It is shed only once its clients repeat payments or close connections.
 
-**Tests.** `TestAPipelineThatOverloadsFromItsStartIsShed`, and `TestAFloodOnNewConnectionsIsShedBeforeItMeetsItsDeadline`, in which commands waited over 4 s without the fix, and now wait under 1 s.
+**Tests.** `TestAPipelineThatOverloadsFromItsStartIsShed`, and `TestAFloodOnNewConnectionsIsShedBeforeItMeetsItsDeadline`, in which no command waits 7.5 s, and none over 1 s once the flood is shed.
 `TestAPipelineIsABulkLoadUntilItDoesWhatABulkLoadCannot` had called this very flood a bulk load. Its bulk loads now keep a fixed window, or fill their sockets.
 
 Index: availability | pipelines that overloaded a gateway from their first second were never shed

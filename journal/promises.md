@@ -169,7 +169,7 @@ Of 294 promises, 94 held, 82 held as far as they were checked, 11 are broken by 
 
 | | promise | stated exceptions | verdict |
 |---|---|---|---|
-| P127 | Excess load gets UNAVAILABLE with no effect, reads before writes, hosts in turn, and a connection's order is always kept. | None. | **broken** by [a known bug](bug-cold-flood-is-never-shed.md) |
+| P127 | Excess load gets UNAVAILABLE with no effect, reads before writes, hosts in turn, and a connection's order is always kept. | None. | **broken** by [a bug](bug-cold-flood-is-never-shed.md) that has since been fixed |
 | P128 | Refusal for overload comes only after 1 s of unbroken queueing, and a wait of 125 or 500 ms. | Full memory or a full link refuse at once; a pipeline that repeats payments is refused without overload. | **broken** by [a known bug](bug-slower-batch-is-still-refused.md) |
 | P129* | A bulk load is slowed to the pace of the slowest voter, gets at least 128 KiB/s, is never refused for overload, and rides out an outage of half the deadline. | A fixed-rate load on eight or more connections. | not checked |
 | P130 | An outage is not overload: without a leader, commands wait until their deadline. | None. | **broken** by [a known bug](bug-empty-gateway-refuses.md) |

@@ -107,6 +107,7 @@ func (g *gate) shed(p *pipeline, r *request, class admission.Class) bool {
 	if class == admission.Retrying {
 		sh.timeouts.Prolong(sh.now)
 	}
+	p.profile.NoteRefusal(sh.now)
 	sh.counts.Overloaded += uint64(r.Commands())
 	sh.noteFailure(r, "it is overloaded")
 	if p.refuse(r, g.refusal()); p.deep() {

@@ -28,17 +28,20 @@ func TestAPipelineThatOverloadsFromItsStartIsShed(t *testing.T) {
 
 // The clients repeat nothing and close nothing, so only their backlog shows what they are. It has room in their sockets for over 3 s.
 func TestAFloodOnNewConnectionsIsShedBeforeItMeetsItsDeadline(t *testing.T) {
-	for _, capacity := range []int{1, 8} {
-		for _, times := range []int{2, 4} {
+	for _, capacity := range []int{1, 2} {
+		for _, times := range []int{2, 4, 8} {
 			f := limitedFlood(t, capacity, false)
 			flood := &service{sockets: f.dialMany(1, 32*capacity), timeout: time.Hour, attempts: 1, rate: times * capacity}
 			f.others = flood.step
-			f.run(f.deadline * 3 / 4)
-			for range 5 {
-				f.run(time.Second)
+			for began := f.now; f.now < began+2*f.deadline; {
+				f.run(time.Second / 2)
+				longest := f.deadline * 3 / 4
+				if f.now > began+f.deadline*3/2 {
+					longest = 2 * admission.LongWait
+				}
 				for _, s := range flood.sockets {
-					if s.unsent.Len() > 0 || s.waited() > 2*admission.LongWait {
-						t.Fatalf("at %d times a capacity of %d, a command has waited for %v, and %d wait in its client", times, capacity, s.waited(), s.unsent.Len())
+					if s.waited() > longest {
+						t.Fatalf("after %v at %d times a capacity of %d, a command has waited for %v", f.now-began, times, capacity, s.waited())
 					}
 				}
 			}

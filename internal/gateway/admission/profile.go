@@ -19,6 +19,9 @@ const (
 	fullSocket = 64 << 10
 	// fillTime is how long a bulk load may take to send its batch, or to fill its window.
 	fillTime = time.Second
+	// hopelessAfter is nearly half of the default deadline. A backlog that has outrun its start, and is that long, is
+	// about to meet its deadline, so shedding it refuses little that would have been served. A shorter one may be left by a stall.
+	hopelessAfter = longestTimeout * 9 / 20
 	// silentAfter is how long a client must send nothing to show that it waits for its replies.
 	silentAfter = 500 * time.Millisecond
 
@@ -59,6 +62,7 @@ type run struct {
 	began        time.Duration
 	sentUntil    time.Duration // when the last of its known input came
 	bytes        int
+	commands     int
 	pipelined    bool // it has been deep, or held back
 	trickled     bool
 	outran       bool  // see Outruns
@@ -102,7 +106,7 @@ func (p *Profile) Class() Class {
 func (p *Profile) Insatiable() bool { return p.Class() == Bulk && !p.steady() }
 
 // Outruns reports that the connection's backlog has gone on growing, as that of one batch or of a fixed window cannot.
-// That shows a client that keeps its pace even if it was behind from its start, and so has no usual depth. It makes the connection Paced.
+// That shows a client that keeps its pace even if it was behind from its start, and so has no usual depth. It makes the connection Paced after hopelessAfter.
 func (p *Profile) Outruns() bool { return p.outran }
 
 // SentOneBatch reports that the connection's whole backlog came in one short burst. So far it keeps no pace, even if it is Paced.
@@ -129,7 +133,7 @@ func (p *Profile) Arrive(a Arrival, now time.Duration) {
 		p.noteBacklog(min(a.Came, now), now)
 	}
 	p.arrivedAt = now
-	p.bytes += a.Commands * a.CommandBytes
+	p.bytes, p.commands = p.bytes+a.Commands*a.CommandBytes, p.commands+a.Commands
 	depth, behind := a.Unanswered+a.Unread, a.Waiting || p.backlogged(now)
 	p.pipelined = p.pipelined || depth >= DeepPipeline
 	if p.filled == 0 || now-p.began < fillTime {
@@ -148,10 +152,22 @@ func (p *Profile) Arrive(a Arrival, now time.Duration) {
 	case p.trickled && float32(depth) > outgrowFactor*p.usual:
 		p.pacedUntil = now + memory
 	}
-	if behind && p.outran {
+	if p.outran && max(p.backlogSpan(depth, a.Unread, now), now-a.Came) >= hopelessAfter {
 		p.pacedUntil = now + memory
 	}
 	p.paced = now < p.pacedUntil
+}
+
+// backlogSpan is how long the client has taken to send its backlog, at its mean rate.
+func (p *Profile) backlogSpan(depth, unread int, now time.Duration) time.Duration {
+	return time.Duration(float64(now-p.began) * float64(depth) / float64(max(p.commands+unread, depth)))
+}
+
+// NoteRefusal keeps a connection Paced while it is shed, since its backlog is then short only for that reason.
+func (p *Profile) NoteRefusal(now time.Duration) {
+	if p.paced && p.outran {
+		p.pacedUntil = now + memory
+	}
 }
 
 func (p *Profile) steady() bool { return p.samples > 0 && p.sampleTo > p.steadyAt }
