@@ -93,7 +93,9 @@ func (g *gate) pass(p *pipeline, r *request) bool {
 		p.stoppedAt = g
 		return false
 	}
-	g.meter.pass(r.Commands(), g.shard.now-r.Came)
+	if g.meter.pass(r.Commands(), g.shard.now-r.Came); r.payment && g.path != nil {
+		g.shard.paymentWaits.Note(g.shard.now-r.Came, g.shard.now)
+	}
 	r.admitted = r.admitted || g.path != nil
 	return true
 }
@@ -249,13 +251,15 @@ func (p *pipeline) canWait(r *request) bool {
 	return !r.ordinary() || p.shard.census.crowd && p.profile.Insatiable()
 }
 
-// yieldReads has reads make way for writes while both are overloaded, but not so far that they starve.
+// yieldReads has reads make way while writes keep waiting, but not so far that they starve.
 // A link that is shared evenly between connections would give them half, so it is not left to their lower target alone.
 func (sh *shard) yieldReads() {
-	writes, reads := &sh.gates.writes, sh.gates.reads.window
-	if reads.Pin(0); !writes.waiting.Empty() && writes.controller.Standing(sh.now) && reads.Slow() {
-		reads.Pin(writes.window.Limit() / 4)
+	least, writes := 0, &sh.gates.writes
+	if sh.paymentWaits.Standing(sh.now) || !writes.waiting.Empty() && writes.controller.Standing(sh.now) {
+		least = admission.ReadsBeside(writes.window)
 	}
+	sh.gates.reads.window.GiveWay(least)
+	sh.gates.localReady.window.GiveWay(least)
 }
 
 // tickController brings the controller up to date, and advances the connections whose commands it would refuse.

@@ -43,7 +43,7 @@ func (w *Window) Probe(logTime, now time.Duration) {
 		w.promptAt = now
 	}
 	due := number != p.number && number%w.probePeriod() == 0
-	if p.number = number; due && p.limit == 0 && w.pinned == 0 && w.Slow() && (now-w.fullAt < slowFor || w.smoothed > w.Horizon()) {
+	if p.number = number; due && p.limit == 0 && w.pinned == 0 && !w.givesWay() && w.Slow() && (now-w.fullAt < slowFor || w.smoothed > w.Horizon()) {
 		kept := min(max(float64(w.RoundTrip())/float64(w.smoothed), 0.25), 1) // a deeper cut would leave the cluster idle
 		used := min(float64(w.underWay), w.size)
 		*p = probe{number: number, used: used, limit: max(int(used*kept), 1), beganAt: now, drainedAt: now + min(w.smoothed, probeEvery), from: w.dips.standing(w.smoothed)}

@@ -54,16 +54,18 @@ const (
 // Window bounds the prices of the commands that are under way, so that the excess waits at the gateway, where it can
 // still be refused with certainty. It aims at what the cluster answers within its horizon, which is a round trip and the
 // target. As in FAST TCP, each round trip takes it half of the way there. While it meets no queue, it doubles.
-// dips.go, probe.go and share.go keep it from starving.
+// dips.go, probe.go and share.go keep it from starving, and giveway.go has reads make way for payments.
 type Window struct {
 	Terms
 	size, least float64
 	underWay    int
 	pinned      int // see Pin
+	kept        int // see GiveWay
 
 	lowest, network time.Duration // the shortest latency, and the leader's word for it; zero if unknown
 	smoothed        time.Duration
-	trusted         bool // no answer has been late for distrustFor
+	usual           time.Duration // see noteUsual
+	trusted         bool          // no answer has been late for distrustFor
 
 	movedAt, usedAt, lateAt, promptAt, fullAt, tickedAt time.Duration
 
@@ -109,7 +111,12 @@ func (w *Window) Slow() bool { return w.movedAt-w.promptAt >= slowFor }
 func (w *Window) RoundTrip() time.Duration { return min(w.lowest, cmp.Or(w.network, w.lowest)) }
 
 // Horizon is the latency at which the window neither grows nor shrinks.
-func (w *Window) Horizon() time.Duration { return max(w.RoundTrip()+w.Target, w.inherent*4/3) }
+func (w *Window) Horizon() time.Duration {
+	if w.givesWay() {
+		return w.RoundTrip() + w.Target/2 + max(w.usual, 0)
+	}
+	return max(w.RoundTrip()+w.Target, w.inherent*4/3)
+}
 
 // MovedAt is when the window last had an answer, or nothing to wait for.
 func (w *Window) MovedAt() time.Duration { return w.movedAt }
@@ -159,11 +166,7 @@ func (w *Window) SetHaste(haste float64) {
 func (w *Window) hastyTarget() time.Duration { return time.Duration((1 - w.haste) * float64(w.Target)) }
 
 // Pin overrules the limit, unless bytes is zero.
-func (w *Window) Pin(bytes int) {
-	if w.pinned = bytes; bytes != 0 {
-		w.dips = dips{} // they may come from the probes of the window that it makes way for
-	}
-}
+func (w *Window) Pin(bytes int) { w.pinned = bytes }
 
 // Add counts bytes as under way. Negative ones leave without an answer, and prove nothing.
 func (w *Window) Add(bytes int) { w.underWay += bytes }
@@ -187,7 +190,7 @@ func (w *Window) Answered(bytes int, sentAt, now time.Duration) {
 	if w.usedAt < sentAt || w.probe.limit != 0 || sentAt <= w.probe.growsAt {
 		change = min(change, 0)
 	}
-	w.size = max(w.size+w.withinShare(change)*min(float64(bytes), w.size), w.least)
+	w.size = max(w.size+w.withinShare(change)*min(float64(bytes), w.size), w.floor())
 }
 
 // change is by how much of itself the window should change in a round trip.
@@ -234,14 +237,15 @@ func (w *Window) Tick(wanted bool, now time.Duration) {
 	if wanted {
 		w.fullAt = now
 	} else if float64(w.underWay*headroom) < w.size {
-		w.size = max(w.size*math.Exp2(-float64(now-w.tickedAt)/float64(halfLife)), w.least)
+		w.size = max(w.size*math.Exp2(-float64(now-w.tickedAt)/float64(halfLife)), w.floor())
 	}
 	// A window that is wanted has prompt answers only because it is small, so those do not give it back its start.
-	if w.trusted = w.trusted || !wanted && now-w.lateAt > distrustFor && !w.Still(now); w.trusted {
+	if w.trusted = w.trusted || !wanted && !w.givesWay() && now-w.lateAt > distrustFor && !w.Still(now); w.trusted {
 		w.size, w.inherent = max(w.size, float64(w.Start)), 0
 	}
 	if w.lowest != 0 && w.underWay > 0 {
 		w.lowest += min(now-w.tickedAt, time.Second) / floorDrift
 	}
+	w.noteUsual(now - w.tickedAt)
 	w.tickedAt = now
 }
