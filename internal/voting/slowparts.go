@@ -42,6 +42,8 @@ type Lateness struct {
 	Capping quorum.HostSet `json:",omitempty"`
 	// Stolen is the percentage of its time that the leader's host takes, if writes queue for its executor, and otherwise zero.
 	Stolen uint8 `json:",omitempty"`
+	// Short has the hosts whose own lack of cores explains what their links read, each with the percentage of the time that it has lately lost.
+	Short map[quorum.Host]uint8 `json:",omitempty"`
 
 	awaited time.Duration // see AwaitedSyncs
 }
@@ -52,6 +54,11 @@ func (l Lateness) WhySlow(h quorum.Host) string {
 		return fmt.Sprintf("writes queue for its disk, which takes %d ms to sync", l.Slow[h].Milliseconds())
 	}
 	return fmt.Sprintf("its disk takes %d ms to sync", l.Slow[h].Milliseconds())
+}
+
+// WhyShort describes a host that is short of cores.
+func (l Lateness) WhyShort(h quorum.Host) string {
+	return fmt.Sprintf("it is kept from running for %d%% of the time", l.Short[h])
 }
 
 // tooSlow is the sites whose disks cannot be counted on.
@@ -86,6 +93,7 @@ func (n *Node) judgeLateness() {
 func (n *Node) lateness() (late Lateness) {
 	hears := n.hears()
 	late.Slow = n.slowDisks(hears, (*hoststat.Disk).Best, (*hoststat.Disk).Worst)
+	late.Short = n.shortOfCores()
 	onAverage := n.slowDisks(hears, (*hoststat.Disk).Mean, (*hoststat.Disk).Mean)
 	for h := range n.others().With(n.cfg.Host).All() {
 		if n.slowOnAverage[h].note(onAverage[h] != 0, n.awake); n.slowOnAverage[h].lasted(lasting, n.awake) && late.Slow[h] == 0 {
@@ -196,6 +204,37 @@ const (
 	// time, up to longestOutOfFavour times that. Busy neighbours come and go for minutes, and each move pauses writes.
 	outOfFavourFor, longestOutOfFavour = time.Minute, 16
 )
+
+// shortage is the most that a host has lately said it loses. It is kept for as long as late probes and thin readings count against a link.
+type shortage struct {
+	percent uint8
+	until   time.Duration
+}
+
+func (s *shortage) note(percent uint8, now time.Duration) {
+	if percent >= ShortOfCores && (percent >= min(s.percent, Starved) || now >= s.until) {
+		*s = shortage{percent, now + followsWithin}
+	}
+}
+
+// shortOfCores gives the other hosts that are starved, and the worst of those that are only short. All of them may be short
+// on busy machines, and a fault at this site's end of its links must still show on some.
+func (n *Node) shortOfCores() (short map[quorum.Host]uint8) {
+	var worst quorum.Host
+	for h := range n.others().All() {
+		switch s := n.links[h].short; {
+		case n.awake >= s.until:
+		case s.percent >= Starved:
+			short = with(short, h, s.percent)
+		case worst == 0 || s.percent > n.links[worst].short.percent:
+			worst = h
+		}
+	}
+	if worst != 0 {
+		short = with(short, worst, n.links[worst].short.percent)
+	}
+	return short
+}
 
 // starvedLeader is the last that a site has seen. Every site keeps that, since any may be the next.
 type starvedLeader struct {

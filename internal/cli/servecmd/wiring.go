@@ -40,7 +40,7 @@ func serve(ctx context.Context, p process.Config) error {
 	p.MemoryBytes = machine.Memory()
 	warnOfLittleMemory(p)
 	sched.UseKernelTimer()
-	if role := p.Self.Role(); role == cluster.RoleLog || role == cluster.RoleStore {
+	if p.Self.Role() != cluster.RoleGateway {
 		var starvation machine.Starvation
 		go starvation.Run(ctx)
 		p.Starvation, p.Stolen = starvation.Percent, starvation.Stolen

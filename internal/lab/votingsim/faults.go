@@ -48,6 +48,7 @@ func (h *host) restart() {
 func (h *host) pause() {
 	h.w.tracef("%v is paused", h)
 	h.paused = h.process != nil
+	h.pauses = append(h.pauses[max(0, len(h.pauses)-2):], pause{from: h.w.now})
 }
 
 func (h *host) resume() {
@@ -56,7 +57,7 @@ func (h *host) resume() {
 	}
 	h.w.tracef("%v resumes", h)
 	unread := h.unread
-	h.paused, h.unread = false, nil
+	h.paused, h.unread, h.pauses[len(h.pauses)-1].to = false, nil, h.w.now
 	for _, give := range unread {
 		h.input(give)
 	}

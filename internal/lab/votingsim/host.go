@@ -40,6 +40,7 @@ type host struct {
 	starts  int
 	stolen  float64 // the share of its time that its own host takes
 	paused  bool
+	pauses  []pause // the last few
 	unread  []func()
 
 	site    *site // the process, if this is a site
@@ -80,6 +81,9 @@ func (h *host) input(give func()) {
 	switch {
 	case h.process == nil:
 	case !h.paused:
+		if h.witness != nil {
+			h.witness.SetStarvation(h.starvation())
+		}
 		give()
 		h.output()
 	case len(h.unread) < maxUnread:

@@ -155,5 +155,20 @@ func (w *world) beginBurst(needs float64) {
 func (s *site) measureCores(m *voting.Measurements) {
 	b := &s.w.burst
 	m.Stolen = uint8(100 * s.stolen)
-	m.Starvation, m.WritesLate, m.ExecutorFull = m.Stolen, b.queued > lateWait, s.leads != 0 && b.queued > 0
+	m.Starvation, m.WritesLate, m.ExecutorFull = s.starvation(), b.queued > lateWait, s.leads != 0 && b.queued > 0
+}
+
+type pause struct{ from, to time.Duration }
+
+// starvation is what a process's meter reads. As that takes a median, it shows only pauses that keep coming.
+func (h *host) starvation() uint8 {
+	lost := h.stolen
+	if len(h.pauses) == 3 && h.w.now-h.pauses[0].from < 2*time.Second {
+		var paused time.Duration
+		for _, p := range h.pauses {
+			paused += max(0, p.to-p.from)
+		}
+		lost = max(lost, float64(paused)/float64(h.w.now-h.pauses[0].from+1))
+	}
+	return uint8(100 * lost)
 }

@@ -60,7 +60,21 @@ func TestAStarvedWitnessMovesTheLeadAtMostOnce(t *testing.T) {
 	if err := tell(100 * time.Millisecond); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, "starved-witness-moves-the-lead", `"The leader has changed at most 1 times"`, tell(390*time.Millisecond))
+	if err := tell(390 * time.Millisecond); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAStarvedHostIsBlamedAndNotItsLinks(t *testing.T) {
+	for _, who := range []string{"nyc", "one of the followers"} {
+		for _, sites := range []int{3, 5} {
+			pauses := strings.Repeat("X is paused. 390 ms pass. X resumes. 80 ms pass.\n", 100)
+			if err := tellWith(`%s The leader has changed at most 0 times. The leader has not said "lost or late".`,
+				fmt.Sprintf("The cluster is down to %d sites and three witnesses. 20 s pass. Call %s X. We start counting. %s", sites, who, pauses)); err != nil {
+				t.Errorf("%s, of %d sites: %v", who, sites, err)
+			}
+		}
+	}
 }
 
 // Other tenants of a host add some milliseconds to its round trips for a minute at a time.

@@ -26,7 +26,7 @@ func (a answers) slowParts(c *cluster.Cluster, view *logapi.Status) (list concer
 		var sync time.Duration
 		var starvation uint8
 		if p == c.VoterAt(c.HostOf(p.Place())) {
-			sync = leader.Slow[c.HostOf(p.Place())]
+			sync, starvation = leader.Slow[c.HostOf(p.Place())], leader.Short[c.HostOf(p.Place())] // a log's own word is later, and tells it from its stores
 		}
 		if log := a.logs[p.Place()]; log != nil && p.Role() == cluster.RoleLog {
 			starvation = log.Starvation

@@ -20,6 +20,9 @@ func TestStatusNamesWhatIsSlow(t *testing.T) {
 		"The disk of x/witness takes 40 ms": func(a answers) {
 			a.logs["a"].Outlook.Voting.Slow = map[quorum.Host]time.Duration{c.HostOf("x"): 40 * time.Millisecond}
 		},
+		"For 80% of the time or more, x/witness cannot run": func(a answers) {
+			a.logs["a"].Outlook.Voting.Short = map[quorum.Host]uint8{c.HostOf("x"): 80}
+		},
 		"The disk of c/store-0 takes 500 ms": func(a answers) { a.stores["c/store-0"].SyncSeconds, a.stores["b/store-0"].SyncSeconds = 0.5, 0.05 },
 		"For 60% of the time or more, a/log and b/store-0 cannot run": func(a answers) {
 			a.logs["a"].Starvation, a.stores["b/store-0"].Starvation, a.logs["c"].Starvation = 80, 60, 40

@@ -76,6 +76,9 @@ func newGraph(s *voting.Survey, margin float64) *graph {
 		g.joined[site], g.feeds[site], g.ample[site] = one(site), one(site), one(site)
 		for _, l := range reach.Links {
 			l, answers := g.bothEnds(site, l), reach.Hears.Has(l.To)
+			if !wary {
+				l, answers = g.noBetterThanLeaders(site, l, answers)
+			}
 			if margin < 1 && l.Loss >= linkstat.DoubtfulLoss { // the limit of such a link shows only at times
 				l.Capacity = protocol.Capacity{}
 			}
@@ -110,6 +113,23 @@ func newGraph(s *voting.Survey, margin float64) *graph {
 		}
 	}
 	return g
+}
+
+// noBetterThanLeaders holds a host's lack of cores against its links to all sites alike. It shows most on the leader's, which carries
+// the load, and on the others at other moments. So each leader in turn would seem to be the worst placed.
+func (g *graph) noBetterThanLeaders(site host, l protocol.Link, answers bool) (protocol.Link, bool) {
+	short := l.To
+	if short == g.Leader {
+		short = site
+	}
+	if g.Leader == 0 || g.Short[short] == 0 {
+		return l, answers
+	}
+	leaders := g.bothEnds(g.Leader, g.link(g.Leader, short))
+	if l.RoundTrip, l.Loss = max(l.RoundTrip, leaders.RoundTrip), max(l.Loss, leaders.Loss); g.Sites.Has(short) && leaders.Capacity != (protocol.Capacity{}) {
+		l.Capacity = leaders.Capacity // that of an entry point is its gateways', which run elsewhere
+	}
+	return l, answers && g.Reach[g.Leader].Hears.Has(short)
 }
 
 // timely asks headroom of the links between a site without a seat and the other followers, as Downfall does.
@@ -181,6 +201,8 @@ func (g *graph) flaw(leader, h host) string {
 	switch {
 	case !g.quick.Has(h):
 		return g.WhySlow(h)
+	case g.Short[h] >= voting.Starved:
+		return g.WhyShort(h)
 	case !g.Reach[leader].Hears.Has(h):
 		return "it is out of touch with " + from
 	case l.RoundTrip > slowest:

@@ -55,3 +55,15 @@ func TestAStarvedLeaderIsLeftAtOnceWhateverItsLinksRead(t *testing.T) {
 		t.Errorf("the rivals are %+v", rivals)
 	}
 }
+
+// A follower that is short of cores reads the log slowly, so its link looks thin from whichever site leads.
+func TestAFollowerThatIsShortOfCoresMovesNoLead(t *testing.T) {
+	for lost, moves := range map[uint8]bool{0: true, 40: false} {
+		s := Sound(quorum.Hosts(1, 2, 3), quorum.Hosts(4, 5, 6))
+		s.Leader, s.Demand.Log, s.Short = 1, 17_000_000, map[host]uint8{3: lost}
+		s.Reach[1].Links[1].Capacity.Out = s.Demand.Log / 4
+		if rivals := Advise(&s).Rivals; (rivals != nil) != moves {
+			t.Errorf("with %d%% lost, the rivals are %+v", lost, rivals)
+		}
+	}
+}

@@ -201,6 +201,7 @@ func (m *ProbeReply) append(b []byte) []byte {
 func (m *ProbeReply) fields(f *codec.Fields) {
 	codec.IntField(f, 1, &m.Clock)
 	codec.BoolField(f, 2, &m.Stopping)
+	codec.UintField(f, 3, &m.Starvation)
 }
 
 func (m *Append) append(b []byte) []byte {

@@ -34,9 +34,13 @@ func (m Message) InFormat(active format.Version) Message {
 	if active >= format.Sixth {
 		return m
 	}
-	if b, ok := m.Body.(*Probe); ok && b.Settled {
+	switch b := m.Body.(type) {
+	case *Probe:
 		older := *b
 		older.Settled, m.Body = false, &older
+	case *ProbeReply:
+		older := *b
+		older.Starvation, m.Body = 0, &older
 	}
 	return m
 }
@@ -164,6 +168,8 @@ type ProbeReply struct {
 	Released logpos.Position // see Bulletin
 	Clock    time.Duration   // its reading, which is never zero. Since format.Fourth
 	Stopping bool            // its process has been asked to end. Since format.Fourth
+
+	Starvation uint8 // the percentage of the time for which it is kept from running. Since format.Sixth
 }
 
 // Append is Raft's MsgApp, for the disk Seat.
