@@ -35,8 +35,9 @@ type appender struct {
 	open       generation // without a file if the next block starts a new one
 	born       int64      // of open
 	unsynced   bool
-	voidEnd    uint64   // no block from here on has a void record
-	compacting extent   // the blocks still to be compacted; those before them have been
+	voidEnd    uint64 // no block from here on has a void record
+	compacting extent // the blocks still to be compacted; those before them have been
+	sampled    sampled
 	blocks     []byte   // not yet written
 	hashes     []uint64 // of the block being filled
 	tail       tail

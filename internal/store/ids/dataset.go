@@ -53,12 +53,12 @@ func (a SettledArchive) Append(records []Record, now engine.Times) error {
 // Snapshot implements dataset.Archive.
 func (a SettledArchive) Snapshot() dataset.Snapshot { return settledSnapshot{a.Archive.Snapshot()} }
 
-// NeedsCompaction reports whether dropped ids waste much room, or else whether old files still need a salt.
+// NeedsCompaction reports whether dropped or lapsed ids waste much room, or old files still need a salt.
 // A compaction begins only with the room to finish, and pauses if that room is taken.
 func (a SettledArchive) NeedsCompaction(freeBytes func() int64) bool {
 	before := a.appender.compacting
 	if !a.Wasteful() {
-		return a.RewriteUnsalted(freeBytes)
+		return a.RewriteUnsalted(freeBytes) || a.RewriteMixed(freeBytes)
 	}
 	left := a.appender.compacting
 	if before.blocks() == 0 && freeBytes() < roomToRewrite(left) {
