@@ -57,6 +57,21 @@ The last run's 1.3 s had a shorter cycle than the worst. The old build with 4 mi
 In a replay's first second the store used 2.9 of its four cores, and the applier took 0.9 µs for a write. A smaller `ReplayWork` would shorten the pause by up to a second, for more bytes. The buffer's 2 s of the log, or 0.4 s of replay, would remain.
 The page cache was warm in every run. After a loss of power the table is filled from the disk, which was not measured. Nor were separate machines, or clients that send again after a second: with an early build and six cores for all else, those got no write through for 5 s after the replay.
 
+## Reads while the table fills
+
+With 40 million accounts on separate machines, reads were up to 10 s late in one trial and 3.2 s in another. In the first, the store had no idle core for 10 s, its host took up to two of its six, and it read under 25 MB/s from its disk. So cores were the limit.
+One run of `bench/restart` showed the same with 20 million accounts in one store on three cores, at half of the peak. Reads ran at a tenth to a quarter of their rate for 3.5 s after the replay, and were up to 6.2 s late.
+
+| of the store's CPU in its first 6 s | |
+|---|---|
+| filling the table, of which half is waiting for memory | 40% |
+| reads that miss the table | 19% |
+| the replay, the writes and the rest | 41% |
+
+**This is still open.** No schedule can serve such reads: at the peak they would need more cores than the store has. Holding them back until the table is full would, by these shares, end the wait a third sooner, and answer nobody meanwhile. That was not built.
+Filling each partition's records in the order of their pages lost. It is the commit "table: fill a partition's records in the order of their pages". Two goroutines filled 20 million records in 4.6 to 6.3 s, against 2.9 to 6.0 without it, on a busy machine. The misses only moved to the gathered records.
+What is left is a table that outlives the process, or [a second copy in the site](../docs/scaling.md#two-copies-in-a-site), which answers meanwhile.
+
 ## What lost, and wrong guesses
 
 - **Telling the store which entries are overdue** (`45a0eeaf`). In the first run, writes began 1.7 s after the replay. We guessed that the log's time stood still, so that the last segment waited its whole 2 s. The test passed without the change, since a leader's idle entries go on during the outage. The growing pauses between fetches fit the same 1.7 s.

@@ -73,12 +73,8 @@ func (f *steadyFile) Write(b []byte) (written int, err error) {
 }
 
 func (f *steadyFile) handOver() error {
-	begin := func() error {
-		_, err := f.SyncTo(f.size)
-		return err
-	}
 	if f.urgent {
-		return f.precedence.take(begin)
+		return f.precedence.take(func() error { return writeOut(f.File, f.size) })
 	}
-	return begin()
+	return writeOut(f.File, f.size)
 }

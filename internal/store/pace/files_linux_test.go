@@ -6,8 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
-
-	"holdout/internal/lab/known"
 )
 
 // syncCounter counts the pieces for which Pebble reports a full sync.
@@ -39,9 +37,7 @@ func TestAPieceCostsNoFullSyncOutsideExt4(t *testing.T) {
 	if _, err := (&steadyFile{File: syncs, precedence: new(precedence)}).Write(make([]byte, 4*pieceBytes)); err != nil {
 		t.Fatal(err)
 	}
-	var seen error
 	if syncs.full > 0 {
-		seen = fmt.Errorf("4 pieces took %d full syncs", syncs.full)
+		t.Errorf("4 pieces took %d full syncs", syncs.full)
 	}
-	known.Bug(t, "xfs-syncs-every-piece", "full syncs", seen)
 }
