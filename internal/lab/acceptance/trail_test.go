@@ -174,7 +174,7 @@ func TestTheTrailHasEachActionOnceThroughCrashesARecoveryAndARestore(t *testing.
 	demotest.Await(t, "a moment without a save", func() error { return os.MkdirAll(blocker, 0o700) })
 	mustRun(t, as("reader", "export", "balances", filepath.Join(dir, "balances.csv"), "--gateway", d.Manifest().Gateways["lax"])...)
 	d.AwaitStatus("a warning", func(s admin.Status) bool { return strings.Contains(s.String(), "The disk has failed the trail at lax") })
-	must(t, os.RemoveAll(filepath.Dir(blocker)))
+	must(t, os.Rename(filepath.Dir(blocker), filepath.Join(t.TempDir(), "blocker"))) // in one step, since the gateway takes the name as soon as it can
 	want.add("reader|export balances|*|ok")
 	want.await(t, live...)
 
