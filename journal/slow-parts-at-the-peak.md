@@ -3,7 +3,7 @@
 A model ran four trials of release 1.4.0 with `bench/separate`, on the 21 machines of [where-the-time-goes](where-the-time-goes.md), with `min_link_rate` at 250 Mbit/s. Two had 40 million accounts. Two had 4 million, on disks of 8 GiB.
 In 1.28 billion requests no acknowledged write was lost, and all balances were right. A dead site cost a write 1.9 s at most. Slow parts cost far more.
 
-These bugs are open. No fix has been tried for any of them, and the trials have not been repeated since the stores last changed. Each row is one run unless it says otherwise.
+Later entries fix [the slow stores](bug-slow-stores-stop-everything.md) and [the copies on a full disk](bug-copies-take-the-last-room.md). When this was written, all these bugs were open. No fix has been tried for any of them, and the trials have not been repeated since the stores last changed. Each row is one run unless it says otherwise.
 
 | fault | what happened | cause |
 |---|---|---|
