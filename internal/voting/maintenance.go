@@ -26,7 +26,7 @@ func (n *Node) HandOver(now Time, to quorum.Host) (quorum.Host, error) {
 		return 0, fmt.Errorf("%s cannot lead: only a healthy, current voter can, that is in touch with a quorum and not drained", n.cfg.name(to))
 	}
 	if n.lead.verdict.incomplete.Has(to) {
-		return 0, fmt.Errorf("%s has a hole in its copy, and would pass the lead on at once", n.cfg.name(to))
+		return 0, fmt.Errorf("%s has %s, and would pass the lead on at once", n.cfg.name(to), n.whyIncomplete(to))
 	}
 	n.lead.handover = &handover{to: to, reason: "it was asked to", started: n.awake}
 	n.settle()

@@ -25,6 +25,7 @@ type Survey struct {
 	Eligible   quorum.HostSet // those that have a seat, and those that are healthy and may earn one
 	Contenders quorum.HostSet // the voters that may be given the lead
 	Holed      quorum.HostSet // sites whose stores are missing or behind
+	WhyHoled   string         `json:",omitempty"` // what the leader has, if it is one of those
 	Cold       quorum.HostSet // sites whose stores are filling their caches
 	Starved    quorum.HostSet `json:",omitempty"` // sites that are kept from running, unless the load is to blame: see slowparts.go
 	Suspects   quorum.HostSet
@@ -78,7 +79,9 @@ func (n *Node) Survey() Survey {
 	s.Standbys, s.Voteless = n.readyStandbys(), n.voteless()
 	s.Suspects = s.Fit.Where(func(h quorum.Host) bool { return l.peers[h].suspect })
 	s.Cold = n.cfg.Sites.Where(func(h quorum.Host) bool { return l.peers[h].copy.Cold })
-	s.Holed = n.cfg.Sites.Where(n.holed)
+	if s.Holed = n.cfg.Sites.Where(n.holed); s.Holed.Has(s.Leader) {
+		s.WhyHoled = n.whyIncomplete(s.Leader)
+	}
 	return s
 }
 

@@ -79,7 +79,7 @@ func (n *Node) whyOutdoesTwin(standby quorum.Host) string {
 	case ownLinks != theirLinks:
 		return "its links to " + n.cfg.names(ownLinks&^theirLinks) + " are cut, slow or lossy"
 	case n.awake-n.lead.peers[twin].whole > n.cfg.Timing.Probation:
-		return "its copy has a hole"
+		return "it has " + n.whyIncomplete(twin)
 	}
 	return ""
 }

@@ -120,7 +120,9 @@ func slowAt(s *Stage, sites int, kind slowness, atLeader bool) {
 	s.aimBlamed(what, culprit)
 	s.MustServe(what, span)
 	s.AimWait(what, span, 2*time.Second)
-	s.aimUsual(what, usual, span)
+	if sites > 2 || kind.name != slowLog.name { // the last two keep their votes, so each write waits for that disk
+		s.aimUsual(what, usual, span)
+	}
 }
 
 // awaitCalm returns a span in which so many sites have voted under one leader.

@@ -18,15 +18,24 @@ func (t *Table) WhyHole(now voting.Time, base logpos.Index) string {
 	return "no store has some of the partitions"
 }
 
-func (s *store) fault(now voting.Time, base logpos.Index) string {
-	switch r := &s.report; {
+// whyUseless is empty if the partitions that a store serves count towards its site's copy.
+func (s *store) whyUseless(now voting.Time, base logpos.Index) string {
+	switch {
 	case !s.alive(now):
 		return "is silent"
-	case !r.Serving:
+	case !s.report.Serving:
 		return "says that it is not serving"
-	case !wire.Reaches(r.Applied.Index, base):
+	case !wire.Reaches(s.report.Applied.Index, base):
 		return "lacks entries that the log no longer has"
-	case s.layout.Partitions.Without(r.Serves).Len() > 0:
+	}
+	return ""
+}
+
+func (s *store) fault(now voting.Time, base logpos.Index) string {
+	switch why := s.whyUseless(now, base); {
+	case why != "":
+		return why
+	case s.layout.Partitions.Without(s.report.Serves).Len() > 0:
 		return "lacks some of its partitions"
 	case s.layout.Partitions.Without(s.recoverable(base)).Len() > 0:
 		return "has not flushed all that a restart would need"

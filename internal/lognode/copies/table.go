@@ -164,9 +164,7 @@ func (t *Table) Furthest() wire.Report {
 // A store that misses a few reports loses its traffic at once, which is cheap.
 // It makes a hole, which can cost the site its lead, only after a longer silence.
 func (t *Table) Own(now voting.Time, base logpos.Index) protocol.Copy {
-	slowest, whole := slowestOf(t.own(), func(s *store) bool {
-		return s.alive(now) && s.report.Serving && wire.Reaches(s.report.Applied.Index, base)
-	})
+	slowest, whole := slowestOf(t.own(), func(s *store) bool { return s.whyUseless(now, base) == "" })
 	cold := slices.ContainsFunc(t.own(), func(s *store) bool { return s.alive(now) && s.report.Cold })
 	var certain, possible cluster.PartitionSet
 	for _, s := range t.own() {

@@ -136,7 +136,7 @@ func (g *graph) challenge(a, present arrangement) voting.Rival {
 		atRisk := (g.Voters.Sites | g.Voters.Panel) &^ present.seated
 		r.Urgent = atRisk&g.usable(a.leader) != 0
 	case a.whole != present.whole:
-		r.Reason = "its copy has a hole"
+		r.Reason = "it has " + g.WhyHoled
 	case g.Starved.Has(a.leader) || g.Starved.Has(present.leader) || g.shorterOfCores(a.leader, present.leader) || g.Slow[a.leader] != 0:
 	case !g.Cold.Has(a.leader) && gain >= max(worthMoving, present.wait/20, g.Noise):
 		r.Reason, r.Urgent, r.ForSpeed = fmt.Sprintf("writes wait %d ms less at %s", gain.Milliseconds(), name), false, gain < worthHaste

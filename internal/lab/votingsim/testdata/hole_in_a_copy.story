@@ -3,7 +3,7 @@
 For every N of 3, 4 and 5:
 The cluster is down to N sites and three witnesses.
 Either call the leader X, or call one of the followers X.
-Either X loses a store, or the stores of X stall.
+X loses a store.
 For 8 s, X still votes.
 X does not lead.
 For 12 s, writes never pause for more than 1 s.
