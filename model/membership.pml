@@ -12,6 +12,7 @@
  * Size: SITES, WITNESSES, TERMS, and the CHANGES and WRITES proposed in all.
  * With REGIONS any two sites may be twins in one membership and not in the next,
  * which covers any labels, and leaders that hold different ones.
+ * With SKIPS any site may acknowledge any entry with a marker, as a witness does.
  */
 #include "quorum.pml"
 
@@ -33,6 +34,15 @@ Log logs[SITES + 2];
 
 byte marker[WITNESSES + 1]; /* positions; one spare, as an array cannot be empty */
 byte term, changes, writes;
+#ifdef SKIPS
+byte skipped[SITES]; /* each site's marker */
+byte skipping;       /* the sites that answer with one in the current step */
+#endif
+#if defined(SKIPS) && !defined(NO_SITE_MARKER_IN_VOTE)
+#define EndInVotes(s) (skipped[s] > End(s) -> skipped[s] : End(s))
+#else
+#define EndInVotes(s) End(s)
+#endif
 byte x, y; /* the choices of the current step */
 
 hidden byte i, h, at, from, ayes, both, split, rival, rivalFrom, rivalAyes, least;
@@ -94,7 +104,7 @@ inline findApplied(l, informed, n) {
 /* Everyone who would vote for site s. A witness's marker is its log. */
 inline findSupporters(s, set) {
 	set = 0;
-	for (h : 0 .. SITES - 1) { When(End(h) <= End(s), set = set | Just(h)) }
+	for (h : 0 .. SITES - 1) { When(EndInVotes(h) <= End(s), set = set | Just(h)) }
 	for (h : SITES .. HOSTS - 1) {
 #ifdef NO_MARKER_IN_VOTE
 		set = set | Just(h)
@@ -173,7 +183,12 @@ inline commit(informed) {
 	for (h : 0 .. HOSTS - 1) { When(Has(y, h) && QuorumAt(LEADER, from, y & ~Just(h)), least = false) }
 	if
 	:: least ->
+#ifdef SKIPS
+		for (h : 0 .. SITES - 1) { When(Has(y & skipping, h) && !Holds(h, LEADER, x), skipped[h] = Position(term, x)) }
+		for (h : 0 .. HOSTS - 1) { When(Has(y & ~skipping, h), sync(h, x)) }
+#else
 		for (h : 0 .. HOSTS - 1) { When(Has(y, h), sync(h, x)) }
+#endif
 		printf("the set %d commits entry %d\n", y, x);
 #ifdef REGIONS
 		checkTwoOldDisks(logs[LEADER].was[from]);
@@ -274,6 +289,9 @@ active proctype cluster() {
 			if
 			:: MayCommit(x) ->
 				choose(y, 1, EVERYONE);
+#ifdef SKIPS
+				choose(skipping, 0, ALL_SITES);
+#endif
 				if
 				:: d_step { commit(false) }
 				:: d_step { commit(true) }
@@ -288,6 +306,9 @@ active proctype cluster() {
 		:: Leading && Was != Next -> d_step { propose(Next, Next, 0) }
 		:: Leading -> endTerm()
 		fi;
+#ifdef SKIPS
+		skipping = 0;
+#endif
 		x = 0; y = 0
 	}
 	od

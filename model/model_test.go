@@ -70,6 +70,8 @@ var sizes = []size{
 		needs:   map[string]string{"NO_SECOND_VOTE_FOR_THE_PANEL": bothOld},
 		reaches: []string{"TWINS_GIVE_UP_A_VOTE"},
 	},
+	{model: "membership", name: "skipped_change", defines: "SITES=3 WITNESSES=1 TERMS=1 CHANGES=1 WRITES=0 SKIPS", needs: map[string]string{"NO_SITE_MARKER_IN_VOTE": nothingLost}},
+	{model: "membership", name: "skipped_in_two_terms", defines: "SITES=3 WITNESSES=0 TERMS=2 CHANGES=1 WRITES=0 SKIPS", large: true},
 	{model: "membership", name: "twins_three_witnesses", defines: "SITES=2 WITNESSES=3 TERMS=2 CHANGES=1 WRITES=0 REGIONS", large: true},
 	{model: "membership", name: "twins_down_and_up", defines: "SITES=2 WITNESSES=2 TERMS=2 CHANGES=2 WRITES=0 REGIONS", large: true},
 	{model: "membership", name: "twins_two_terms", defines: "SITES=3 WITNESSES=2 TERMS=2 CHANGES=1 WRITES=0 REGIONS", large: true},

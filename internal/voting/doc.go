@@ -14,7 +14,7 @@
 //	grant     a lease grant: a host's undertaking not to vote for a while
 //	suspect   a host whose disk is unverified since it restarted. It is not a host that seems dead
 //	seat      a place in the membership, as a voting site or on the panel of witnesses
-//	marker    the log position that a witness has recorded, in place of a log
+//	marker    the log position that a witness has recorded in place of a log, or a site ahead of its log
 //	mark      a term's nonce, which tells two leaders of one term apart
 //	era       a recovery epoch: the cluster's life since a forced recovery
 //	released  committed, and synced on most of the voting sites
@@ -49,6 +49,7 @@
 //	lease.go       heartbeats, and the lease that their replies give
 //	outbox.go      which followers may get ahead of the leader's disk
 //	release.go     markers, and the released position
+//	skip.go        a site's marker, by which no change waits behind its backlog
 //	confirm.go     the quorum with which a gateway confirms a read
 //	health.go      the leader's verdict on each host, by the figures of package hoststat
 //	slowparts.go   which disks are slow beside the others, and when a site that is short of cores is to blame for that

@@ -332,6 +332,13 @@ func (n *Node) raftPanelRecorded(panelID uint64, i logpos.Index) {
 	n.step(pb.MsgAppResp, panelID, n.term, &pb.Message{Index: new(uint64(i))})
 }
 
+// raftForgetLearner has Raft find out afresh what a learner holds. The membership must not be joint.
+func (n *Node) raftForgetLearner(id protocol.ID) {
+	for _, kind := range []pb.ConfChangeType{pb.ConfChangeRemoveNode, pb.ConfChangeAddLearnerNode} {
+		n.raft.ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: kind.Enum(), NodeId: new(uint64(id))}}})
+	}
+}
+
 // raftResend has Raft send again what a follower may have missed.
 func (n *Node) raftResend(to protocol.ID) {
 	n.step(pb.MsgHeartbeatResp, uint64(to), n.term, &pb.Message{})
@@ -348,7 +355,9 @@ func (n *Node) raftProgress() {
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		if id&quorum.PanelBit == 0 {
 			p := n.lead.peers[protocol.ID(id).Host()]
-			p.reached, p.probing = logpos.Index(pr.Match), pr.State != tracker.StateReplicate
+			if p.probing = pr.State != tracker.StateReplicate; p.counted == 0 {
+				p.reached = logpos.Index(pr.Match)
+			}
 		}
 	})
 }

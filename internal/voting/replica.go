@@ -61,6 +61,9 @@ func (n *Node) write(w protocol.Write) {
 	n.seq++
 	w.Seq = n.seq
 	w.State = protocol.State{Self: n.self, Term: n.term, Vote: n.vote, Commit: n.commit, Applied: n.applied.Index, Members: n.members}
+	if n.applied.Before(n.skipped.Marker) { // from then on, the log says as much for good
+		w.State.Skipped = n.skipped
+	}
 	p := pendingWrite{seq: w.Seq, started: n.awake, state: w.State, alters: n.last.Index + 1}
 	if len(w.Entries) > 0 {
 		n.assertChangeIsLogged(w.Entries)

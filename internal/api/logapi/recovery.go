@@ -39,6 +39,8 @@ type Remains struct {
 	Stores   map[cluster.Process]StoreRemains `json:"Stores"`
 	// Committed is a tally up to which its log is known to be the voters' too. Release 1.0.0 gives none.
 	Committed *protocol.Tally `json:"Committed"`
+	// Skipped is what it has acknowledged beyond the end of its log, if anything. Since format.Sixth.
+	Skipped protocol.Skipped `json:"Skipped,omitzero"`
 }
 
 // StoreRemains describes a store, of any site, that is serving and in touch with the log.

@@ -68,9 +68,13 @@ func (j *judge) noteWitnessSync(before, after protocol.WitnessState) {
 	if before.Marker.Before(j.proposed) && !after.Marker.Before(j.proposed) {
 		j.steps++
 	}
-	marked, h := j.marked[after.Marker.Term], after.Self.Host()
-	marked[h] = max(marked[h], after.Marker.Index)
-	j.marked[after.Marker.Term] = marked
+	j.noteMarker(after.Self.Host(), after.Marker)
+}
+
+func (j *judge) noteMarker(h quorum.Host, marker logpos.Position) {
+	marked := j.marked[marker.Term]
+	marked[h] = max(marked[h], marker.Index)
+	j.marked[marker.Term] = marked
 }
 
 func changesSeating(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal }

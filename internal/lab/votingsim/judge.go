@@ -49,7 +49,7 @@ type judge struct {
 	committed []fact // by index
 	leaders   map[logpos.Term]quorum.Host
 	marks     map[logpos.Term]logpos.Mark             // as the first disk with an entry of each term had them
-	marked    map[logpos.Term][hostSlots]logpos.Index // the highest marker of each term that each witness ever synced
+	marked    map[logpos.Term][hostSlots]logpos.Index // the highest marker of each term that each host ever synced
 	// The highest terms in which a site was ever willing to take a write, and to answer.
 	leased, served logpos.Term
 	// tooLate is the entries that a leader admitted after its successor had served.
@@ -110,6 +110,9 @@ func (j *judge) checkSync(s *site, before protocol.State, write protocol.Write) 
 		return
 	}
 	j.noteSync(before, write)
+	if marker := write.State.Skipped.Marker; marker != before.Skipped.Marker {
+		j.noteMarker(s.id, marker)
+	}
 	if last := s.disk.Last(); write.State.Commit > last.Index {
 		j.w.fail(oneEntry, "%v's disk says %d is committed, but its log ends at %v", s.host, write.State.Commit, last)
 	}

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/voting"
 	"holdout/internal/voting/policy"
@@ -100,7 +101,7 @@ func (w *world) config(h quorum.Host) voting.Config {
 	l := w.layouts[w.knows[h]]
 	return voting.Config{
 		Host: h, Sites: allSites & l.listed, Witnesses: allWitnesses & l.listed, Retired: l.retired, Regions: l.regions,
-		Names: hostNames, Timing: w.timing, Policy: func(s *voting.Survey) voting.Advice { return w.policy(s) }, Seed: w.dice.Uint64(),
+		Names: hostNames, Timing: w.timing, Format: format.Newest, Policy: func(s *voting.Survey) voting.Advice { return w.policy(s) }, Seed: w.dice.Uint64(),
 	}
 }
 

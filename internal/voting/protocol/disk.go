@@ -18,6 +18,13 @@ type State struct {
 	Applied logpos.Index   // at most Commit
 	Members Membership     // as of Applied, or as a later recovery forced it
 	Lineage logpos.Lineage // of the log as this write leaves it. Since format.Second
+	Skipped Skipped        // until Applied has reached it. Since format.Sixth
+}
+
+// Skipped is a position that a site has acknowledged without having the entries up to it.
+type Skipped struct {
+	Marker   logpos.Position
+	Bulletin Bulletin // that came with the marker, and may tell of a later membership than the log does
 }
 
 // Write is one change to a site's disk. Writes must reach it in order, and

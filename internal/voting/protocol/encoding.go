@@ -38,14 +38,24 @@ func DecodeMessage(b []byte) (Message, error) {
 
 // Append appends s's encoding to b.
 func (s State) Append(b []byte) []byte {
-	b = appendUints(b, uint64(s.Self), uint64(s.Term), uint64(s.Vote), uint64(s.Commit), uint64(s.Applied))
+	b = appendUints(codec.AppendFields(b, s.fields), uint64(s.Self), uint64(s.Term), uint64(s.Vote), uint64(s.Commit), uint64(s.Applied))
 	return appendLineage(s.Members.Append(b), s.Lineage)
+}
+
+func (s *State) fields(f *codec.Fields) {
+	codec.ValueField(f, 1, &s.Skipped,
+		func(b []byte, k Skipped) []byte { return k.Bulletin.append(appendPositions(b, k.Marker)) },
+		func(r *codec.Reader) Skipped {
+			return Skipped{Marker: reader{r}.position(), Bulletin: reader{r}.bulletin()}
+		})
 }
 
 // DecodeState reads what State.Append wrote.
 func DecodeState(b []byte) (State, error) {
 	r := reader{codec.NewReader(b)}
-	s := State{Self: r.id(), Term: r.term(), Vote: r.id(), Commit: r.index(), Applied: r.index(), Members: r.membership(), Lineage: r.lineage()}
+	var added State
+	r.Fields(added.fields)
+	s := State{Skipped: added.Skipped, Self: r.id(), Term: r.term(), Vote: r.id(), Commit: r.index(), Applied: r.index(), Members: r.membership(), Lineage: r.lineage()}
 	return s, r.Finish()
 }
 

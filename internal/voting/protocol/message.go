@@ -69,7 +69,7 @@ type Heartbeat struct {
 	Last  logpos.Position // the end of the leader's log
 	Echo  uint64          // the receiver's start nonce, once the leader vouches for it
 
-	Marker   logpos.Position // for a witness; zero for none
+	Marker   logpos.Position // for a witness, or since format.Sixth for a site that is to skip its backlog; zero for none
 	Bulletin Bulletin        // goes with it
 
 	// For a site, if its disk is Seat:
@@ -91,7 +91,7 @@ type HeartbeatReply struct {
 	Suspect bool
 	Vouched bool // it takes entries and markers
 
-	Marker logpos.Position // of a witness, synced
+	Marker logpos.Position // synced. A site tells of one only while it is beyond its log
 
 	// Of a site:
 	Lost     bool         // it does not have Held

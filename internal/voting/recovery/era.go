@@ -195,6 +195,6 @@ func (e Era) Join(log protocol.Log, state protocol.State) (w protocol.Write, ok 
 	if term, err := log.Term(state.Commit); err == nil && !e.Had(state.Lineage.Marked(logpos.Position{Term: term, Index: state.Commit})) {
 		return protocol.Write{}, false
 	}
-	state.Term, state.Vote, state.Members = e.FirstTerm(), 0, e.members()
+	state.Term, state.Vote, state.Members, state.Skipped = e.FirstTerm(), 0, e.members(), protocol.Skipped{}
 	return protocol.Write{State: state}, true
 }
