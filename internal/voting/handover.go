@@ -43,7 +43,7 @@ func (n *Node) passLead() bool {
 	stuck := min(l.timeline.Age(n.released.Index, n.awake), n.awake-max(n.diskStalled, l.awaited))
 	unexplained := stuck > 2*t.Stall && !n.waitsFor(n.burdened()|stalled)
 	// Any explanation wears out, but only once a voter that is past the lag bound could have been dropped.
-	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound+t.Lately && !n.persists(stuck)) && !n.allLogsFull() && n.members.Quorum(n.hears().Without(n.cfg.Host)) {
+	if stuck := max(stuck, n.diskWait()); (unexplained || stuck+n.earlierPause() > t.LagBound+t.Lately && !n.persists(stuck)) && !n.allLogsFull() && n.members.Quorum(n.hears().Without(n.cfg.Host)) {
 		n.stalls.note(n.released.Index)
 		return n.giveWay("writes have been stalling for " + seconds(stuck))
 	}

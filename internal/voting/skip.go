@@ -50,7 +50,7 @@ func (n *Node) mustSkip() quorum.HostSet {
 	}
 	working := n.followers().Where(n.syncsPromptly)
 	late := working.Where(func(h quorum.Host) bool {
-		return n.members.Counts(l.peers[h].id) && (n.waitedFor(h) > n.cfg.Timing.LagBound || l.peers[h].counted != 0)
+		return n.members.Counts(l.peers[h].id) && (n.lag(h)+n.earlierPause() > n.cfg.Timing.LagBound || l.peers[h].counted != 0)
 	})
 	if late == 0 {
 		return 0
@@ -64,14 +64,14 @@ func (n *Node) mustSkip() quorum.HostSet {
 	return late
 }
 
-// waitedFor is a site's lag. Until it has an entry of this term, the election counts too, since promise 5 runs from the loss.
-// Even after the longest outage, it gets twice the time in which a stalled site is dropped.
-func (n *Node) waitedFor(h quorum.Host) time.Duration {
+// earlierPause is for how long writes had paused before this term, unless it has released any. That counts towards the wait
+// for a backlog, since promise 5 runs from the loss. After the longest outage, a backlog still gets twice the time of a stall.
+func (n *Node) earlierPause() time.Duration {
 	l, t := n.lead, n.cfg.Timing
-	if l.reached(h) >= l.first {
-		return n.lag(h)
+	if n.released.Index >= l.first {
+		return 0
 	}
-	return n.lag(h) + max(0, min(l.vacancy, t.LagBound-2*t.Stall))
+	return max(0, min(l.vacancy, t.LagBound-2*t.Stall))
 }
 
 // markerFor is the entry that a site should acknowledge without having it, or zero: a change, or the first entry of

@@ -3,6 +3,7 @@ package votingsim
 import (
 	"time"
 
+	"holdout/internal/format"
 	"holdout/internal/lab/votingsim/prose"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/quorum"
@@ -13,6 +14,7 @@ var setupRules = []prose.Rule[action]{
 	{Form: "the election timeout is {time}", Means: func(t *telling) { t.timing.Grant = t.time() }},
 	{Form: "the lag bound is {time}", Means: func(t *telling) { t.timing.LagBound = t.time() }},
 	{Form: "the minimum link rate is {fraction} Mbit/s", Means: func(t *telling) { t.timing.MinLinkRate = uint64(t.fraction() * 1e6 / 8) }},
+	{Form: "the active format is {number}", Means: func(t *telling) { t.format = format.Version(t.number()) }},
 	{Form: "sites may hold up writes for {time}", Means: func(t *telling) { t.timing.Stall = t.time() }},
 	{Form: "a silent host is dropped after {time}", Means: func(t *telling) { t.timing.Silence = t.time() }},
 	{Form: "leadership moves for speed after {time}", Means: func(t *telling) { t.timing.Calm = t.time() }},

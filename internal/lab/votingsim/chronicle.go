@@ -19,9 +19,10 @@ type chronicle struct {
 	// proposed is the last entry that a leader wrote to change the seating.
 	proposed logpos.Position
 	// steps counts what a change does to any disk: an entry of it is written
-	// by the leader, synced, applied, or covered by a witness's marker.
+	// by the leader, synced, applied, or covered by a marker.
 	steps int
 
+	skips         int // the markers that sites have synced
 	changes       int // of the voting set
 	leaderChanges int
 	lastLeader    quorum.Host
@@ -61,6 +62,9 @@ func (j *judge) noteWrite(s *site, write protocol.Write) {
 func (c *chronicle) noteSync(before protocol.State, write protocol.Write) {
 	if slices.ContainsFunc(write.Entries, changesSeating) || before.Members.Index != write.State.Members.Index {
 		c.steps++
+	}
+	if before.Skipped.Marker.Before(write.State.Skipped.Marker) {
+		c.steps, c.skips = c.steps+1, c.skips+1
 	}
 }
 

@@ -112,7 +112,7 @@ func (w *world) indispensable(h quorum.Host) bool {
 func (w *world) mayBeStranded(away quorum.HostSet) bool {
 	return slices.ContainsFunc(append(w.seatingsInPlay(), w.seatingsProposed(away)...), func(st seating) bool {
 		gone := away | where(st.hosts(), func(h quorum.Host) bool { return !st.seats(h, w.hosts[h].self()) })
-		return w.lostOnlyCopy(st, gone) || w.lostOnlyLink(st, gone&st.hosts()) || w.lonerWentBack(st)
+		return w.lostOnlyCopy(st, gone) || w.lostWhatWasSkipped(st, gone) || w.lostOnlyLink(st, gone&st.hosts()) || w.lonerWentBack(st)
 	})
 }
 
@@ -127,6 +127,16 @@ func (w *world) lostOnlyCopy(st seating, gone quorum.HostSet) bool {
 		return behind == voters && halfOf(st.old.sites, had) && halfOf(st.new.sites, had)
 	})
 	return beyondAll != 0
+}
+
+// lostWhatWasSkipped reports whether a voter has a marker for an entry that no voter has, although its leader had synced it.
+func (w *world) lostWhatWasSkipped(st seating, gone quorum.HostSet) bool {
+	voters := (st.old.sites | st.new.sites) &^ gone
+	return where(voters, func(site quorum.Host) bool {
+		marker := w.hosts[site].disk.state.Skipped.Marker
+		behind := where(voters, func(h quorum.Host) bool { return w.hosts[h].disk.Last().Before(marker) })
+		return behind == voters && w.hosts[w.judge.leaders[marker.Term]].hasSynced(marker)
+	}) != 0
 }
 
 func halfOf(all, set quorum.HostSet) bool { return 2*(all&set).Len() >= all.Len() }

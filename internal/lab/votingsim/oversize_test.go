@@ -11,8 +11,7 @@ import (
 // sentence, and none may break another. The story huge_write_on_a_failed_link_costs_only_time tells how they go on.
 func TestStoriesBelowTheMinimumLinkRate(t *testing.T) {
 	for name, broken := range map[string]string{
-		"needed_link_thins_behind_a_huge_write": `"Within 9 s, writes resume"`,
-		"oversize_write_costs_no_copy":          `has changed at most 0 times"`,
+		"oversize_write_costs_no_copy": `has changed at most 0 times"`,
 	} {
 		story := readStory(t, "testdata/limits/"+name+".story")
 		var seen error
@@ -55,14 +54,16 @@ func TestWritesResumeWhileAnAbandonedHugeOneFillsTheLinks(t *testing.T) {
 	}
 }
 
-// Once Y is lost nothing is released without it, and the write needs 29 s to cross.
+// Once Y is lost nothing is committed without F, and the write needs 29 s to cross.
 func TestWritesResumeWhenALinkThinsUnderAHugeOneAndASiteIsLost(t *testing.T) {
 	story := must(ParseStory(`The cluster is down to 3 sites and three witnesses.
 		Call the leader X. Call one of the followers Y. Call the followers but Y F.
 		The links from X to F carry 1.1 Mbit/s.
 		The leader takes 1 writes of 4,000,000 bytes, 1 a second.
 		1 s passes. Y dies. 1 s passes. Within 9 s, writes resume.`))
-	known.Bug(t, "huge-write-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
+	if err := story.Tell(&prose.Path{}, Options{}); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // Only Y can be elected. It cannot know whether X had committed the write, which needs 29 s to reach F.
@@ -72,10 +73,12 @@ func TestWritesResumeWhenTheLeaderDiesAndAHugeWriteMustCrossAThinLink(t *testing
 		The links from F to the sites carry 1.1 Mbit/s.
 		The leader takes 1 writes of 4,000,000 bytes, 1 a second.
 		1 s passes. X dies. 1 s passes. Within 9 s, writes resume.`))
-	known.Bug(t, "huge-write-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
+	if err := story.Tell(&prose.Path{}, Options{}); err != nil {
+		t.Fatal(err)
+	}
 }
 
-// Small writes do the same. They go on without F until its link shows a limit, and Y can release nothing until F has them: 3 MB need 22 s.
+// Small writes do the same. They go on without F until its link shows a limit, and 3 MB need 22 s to reach F, without which Y can commit nothing.
 func TestWritesResumeWhenTheLeaderDiesJustAfterALinkThins(t *testing.T) {
 	tell := func(rate string) error {
 		return must(ParseStory(`The cluster is down to 3 sites and three witnesses.
@@ -88,7 +91,9 @@ func TestWritesResumeWhenTheLeaderDiesJustAfterALinkThins(t *testing.T) {
 	if err := tell("100"); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, "backlog-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, tell("1.1"))
+	if err := tell("1.1"); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // The story huge_write_on_a_failed_link_costs_only_time lets the dice choose whose disk stalls, and they do not choose this follower.
@@ -97,6 +102,8 @@ func TestWritesResumeWhenOneFollowerStallsAndAHugeWriteMustReachTheOther(t *test
 		Call one of the followers F. Call the followers but F Y.
 		The links from F to the sites carry 1.1 Mbit/s.
 		The leader takes 1 writes of 4,000,000 bytes, 1 a second.
-		0.1 s pass. The disk of Y stalls. 1 s passes. Within 90 s, writes resume.`))
-	known.Bug(t, "huge-write-on-a-thin-link", `"Within 90 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
+		0.1 s pass. The disk of Y stalls. 1 s passes. Within 9 s, writes resume.`))
+	if err := story.Tell(&prose.Path{}, Options{}); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/logpos"
+	"holdout/internal/voting"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
@@ -15,6 +16,7 @@ type Outcome struct {
 	Changes   int // of the voting set
 	Elections int
 	LostDisks int
+	Skips     int // the markers that sites have synced
 	// Stranded means that it ended by refusing, as it must, after a lost disk
 	// left nobody who could prove that they were current.
 	Stranded bool
@@ -76,7 +78,7 @@ func RunOldDiskSeed(seed uint64, options Options) (Outcome, error) {
 	})
 }
 
-// RunHugeWriteSeed is chaos in which links keep thinning under huge writes, which leaders may then abandon.
+// RunHugeWriteSeed is chaos in which links keep thinning under huge writes.
 func RunHugeWriteSeed(seed uint64, options Options) (Outcome, error) {
 	return runSchedule(seed, options, func(s *schedule) {
 		s.startCluster()
@@ -98,6 +100,27 @@ func RunHugeWriteSeed(seed uint64, options Options) (Outcome, error) {
 	})
 }
 
+// RunBacklogSeed is chaos that begins while a site skips its backlog, so that the faults meet its marker.
+func RunBacklogSeed(seed uint64, options Options) (Outcome, error) {
+	return runSchedule(seed, options, func(s *schedule) {
+		s.startCluster()
+		s.shrinkTo(oneOf(s.world, 3, 3, 3, 5), oneOf(s.world, 3, 3, 1, 0))
+		s.keepBackups()
+		s.run(2 * time.Second)
+		followers := listed(s.voters() &^ s.leader())
+		s.dice.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+		thin, sound := quorum.Hosts(followers[:len(followers)/2]...), followers[len(followers)/2:]
+		s.throttle(thin, allSites, oneOf(s.world, .3e6, 1.1e6))
+		s.each(s.leader(), func(h *host) { h.input(func() { h.site.propose(payload(0, 2_000_000)) }) })
+		s.run(s.upToSeconds(2))
+		s.each(oneOf(s.world, s.leader(), quorum.Hosts(sound[0])), oneOf(s.world, (*host).kill, (*host).pause))
+		for markers, end := 1+s.dice.IntN(3), s.now+maxGap; s.judge.skips < markers && s.now < end; {
+			s.run(voting.TickEvery)
+		}
+		s.looseChaos(repairs)
+	})
+}
+
 func runSchedule(seed uint64, options Options, faults func(*schedule)) (Outcome, error) {
 	s := &schedule{world: newWorld(seed, options)}
 	if seed%4 == 3 { // one old disk must be withstood without the witnesses' evidence too
@@ -110,6 +133,7 @@ func runSchedule(seed uint64, options Options, faults func(*schedule)) (Outcome,
 		s.demandRecovery()
 	})
 	s.outcome.Simulated, s.outcome.Changes, s.outcome.Elections = s.now, s.judge.changes, len(s.judge.leaders)
+	s.outcome.Skips = s.judge.skips
 	return s.outcome, err
 }
 

@@ -19,6 +19,7 @@ const (
 	operatorSeeds  = 500
 	oldDiskSeeds   = 300
 	hugeWriteSeeds = 100
+	backlogSeeds   = 150
 	twinSeeds      = 400
 	clockSeeds     = 1000
 	lastingSeeds   = 500
@@ -37,6 +38,18 @@ func TestRandomSeedsWithOperators(t *testing.T) { runSeeds(t, RunOperatorSeed, o
 func TestRandomSeedsWithOldDisks(t *testing.T) { runSeeds(t, RunOldDiskSeed, oldDiskSeeds) }
 
 func TestRandomSeedsWithHugeWrites(t *testing.T) { runSeeds(t, RunHugeWriteSeed, hugeWriteSeeds) }
+
+func TestRandomSeedsWithABacklog(t *testing.T) {
+	var skipped atomic.Int64
+	runSeeds(t, func(seed uint64, options Options) (Outcome, error) {
+		outcome, err := RunBacklogSeed(seed, options)
+		skipped.Add(int64(min(outcome.Skips, 1)))
+		return outcome, err
+	}, backlogSeeds)
+	if t.Logf("a site skipped its backlog in %d runs", skipped.Load()); skipped.Load() == 0 && *oneSeed < 0 {
+		t.Error("the seeds no longer reach their case")
+	}
+}
 
 func TestRandomSeedsWithTwins(t *testing.T) { runSeeds(t, RunTwinsSeed, twinSeeds) }
 

@@ -47,6 +47,7 @@ type world struct {
 	dice   *rand.Rand
 	net    network
 	timing voting.Timing
+	format format.Version
 	// lacksEvidence keeps the released position from the witnesses, as a leader of release 1.0.0 did.
 	lacksEvidence bool
 	policy        voting.Policy
@@ -74,7 +75,7 @@ type saying struct {
 
 // newWorld creates a cluster with every host still down.
 func newWorld(seed uint64, options Options) *world {
-	w := &world{Options: options, dice: rand.New(rand.NewPCG(seed, 0)), timing: voting.DefaultTiming(), policy: policy.Advise}
+	w := &world{Options: options, dice: rand.New(rand.NewPCG(seed, 0)), timing: voting.DefaultTiming(), format: format.Newest, policy: policy.Advise}
 	w.layouts = []layout{{listed: allHosts}}
 	w.net = network{agenda: &w.agenda, dice: w.dice}
 	w.net.heal(allHosts, allHosts)
@@ -101,7 +102,7 @@ func (w *world) config(h quorum.Host) voting.Config {
 	l := w.layouts[w.knows[h]]
 	return voting.Config{
 		Host: h, Sites: allSites & l.listed, Witnesses: allWitnesses & l.listed, Retired: l.retired, Regions: l.regions,
-		Names: hostNames, Timing: w.timing, Format: format.Newest, Policy: func(s *voting.Survey) voting.Advice { return w.policy(s) }, Seed: w.dice.Uint64(),
+		Names: hostNames, Timing: w.timing, Format: w.format, Policy: func(s *voting.Survey) voting.Advice { return w.policy(s) }, Seed: w.dice.Uint64(),
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"holdout/internal/logpos"
 	"holdout/internal/voting"
 	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/quorum"
 	"holdout/internal/voting/recovery"
 )
 
@@ -93,6 +94,39 @@ func testTheWarningCountsWritesThatOnlyAWitnessHeardOf(t *testing.T) {
 	f.change("nyc/witness", func(p *fakeProcess) { p.marker, p.bulletin.Writes = logpos.Position{Term: 2, Index: 150}, 142 })
 	if text := f.plan(t, "").Warning(); !strings.Contains(text, "AT LEAST 42 WRITES WILL BE LOST") {
 		t.Errorf("nyc's witness knows of 42 more writes, but it says:\n%s", text)
+	}
+}
+
+// Sea has helped ash to drop it and chi, with a marker. Its log and chi's still name all three as voters.
+func TestTheWarningHeedsTheMarkerOfASite(t *testing.T) {
+	simtest.Run(t, testTheWarningHeedsTheMarkerOfASite)
+}
+
+func testTheWarningHeedsTheMarkerOfASite(t *testing.T) {
+	f := newFakeCluster(t)
+	f.setDown(true, "ash/log", "den/witness", "nyc/witness")
+	hosts := func(places ...string) (all quorum.HostSet) {
+		for _, place := range places {
+			all = all.With(f.Cluster.HostOf(place))
+		}
+		return all
+	}
+	three := quorum.Seat(hosts("ash", "chi", "sea"), hosts("den", "nyc"))
+	for _, log := range []cluster.Process{"chi/log", "sea/log"} {
+		f.change(log, func(p *fakeProcess) { p.remains.Bulletin.Voters = three })
+	}
+	if text := f.plan(t, "").Warning(); !strings.Contains(text, "can be fenced") {
+		t.Errorf("two of three voters are a fence, but it says:\n%s", text)
+	}
+	f.change("sea/log", func(p *fakeProcess) {
+		change := protocol.Bulletin{Voters: quorum.Seat(hosts("ash"), hosts("den", "nyc")), Outgoing: three, Tally: protocol.Tally{Writes: 142}}
+		p.remains.Skipped = protocol.Skipped{Marker: logpos.Position{Term: 3, Index: 150}, Bulletin: change}
+	})
+	text := f.plan(t, "").Warning()
+	for _, want := range []string{"CANNOT BE FENCED", "AT LEAST 42 WRITES WILL BE LOST", "lacks those entries"} {
+		if !strings.Contains(text, want) {
+			t.Errorf("it does not say %q:\n%s", want, text)
+		}
 	}
 }
 
