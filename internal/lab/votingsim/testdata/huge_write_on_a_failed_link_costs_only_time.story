@@ -1,6 +1,7 @@
-# These are the faults of the stories in limits/. Writes resume once the huge write has had time to cross,
+# Before format 10 no voter skips its backlog. Writes then resume once the huge write has had time to cross,
 # and the site that failed comes back with that write in its log. All vote again once the links heal.
 # A leader waits 5.5, 11 and 22 s before it waits long enough, and each time sends the write from its start.
+Either nothing happens, or the active format is 9.
 For every N of 2, 3 and 5:
 The cluster is down to N sites and three witnesses.
 Call the voters V. Call the leader X. Call one of the followers F.

@@ -1,4 +1,5 @@
 # X gives way when a fifth of the write has crossed. Its links are needed again once its successor is lost.
+Either nothing happens, or the active format is 9.
 The cluster is down to 3 sites and three witnesses.
 Call the leader X.
 Either the links from X to the sites carry 1.1 Mbit/s, or the links from the sites to the sites carry 1.1 Mbit/s.
