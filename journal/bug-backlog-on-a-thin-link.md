@@ -1,7 +1,7 @@
 # Small writes stop if the leader dies just after a voter's link has become thin
 
-**Still open.** It was listed as a limit for a while, since links this thin are under [a stated minimum](min-link-rate.md). But a thin link is an ordinary fault, and promise 5 has no exception for it.
-Another independent model has since shown it on release 1.4.0 with default settings and no paused follower. Writes paused for 47 and 50 s at 0.15 Mbit/s with eight clients, and for 17 s at 1.1 Mbit/s with forty. No further fix has been tried.
+**Fixed in format 10,** by [a marker at the voter that is behind](#the-fix). It was listed as a limit for a while, since links this thin are under [a stated minimum](min-link-rate.md). But a thin link is an ordinary fault, and promise 5 has no exception for it.
+An independent model showed it on release 1.4.0 with default settings. Writes paused for 47 and 50 s at 0.15 Mbit/s with eight clients, and for 17 s at 1.1 Mbit/s with forty.
 
 **Who found it.** An independent model testing the voting rules saw 16 s without a write, twice, and left it as a lead.
 
@@ -47,6 +47,26 @@ These went wrong on the way, and are handled in that commit:
 
 It would not help where no panel can outvote the thin voter, or before format 8.
 
-**Test.** `TestWritesResumeWhenTheLeaderDiesJustAfterALinkThins` is expected to fail. Its control, with a link that carries the load, must pass.
+## The fix
 
-Index: availability | small writes stop if the leader dies just after a link thins; open
+The rule is that no change of the voting set waits behind a backlog for longer than the lag bound: see [the argument](../internal/voting/ARGUMENT.md#skipping-a-backlog). It is the marker of that attempt, with these differences.
+
+| the attempt | now | why |
+|---|---|---|
+| A marker after 1.2 s of lag, for any change | Only past the lag bound, and the voter is dropped | A backlog that crosses in time keeps its copy. And a voter that is leaving needs no asking behind its backlog, nor a new term if that was lost: Raft forgets its progress once it is a learner |
+| Only if a site is out of touch | If no quorum can do without the late voters, and they cannot elect one of their own | That covers a stalled disk too. It also keeps a leader whose own links are thin from shrinking onto itself |
+| The wait began with the term | The election counts towards it | With `election_timeout = "5s"`, 5 of 72 tellings of `backlog_and_a_loss_at_every_size` missed the 10 s, where a new leader should have given way |
+
+A voter that has a marker cannot stand, so it says so in its replies. Otherwise a leader with no witness would give way to it.
+
+**Tests.** `TestWritesResumeWhenTheLeaderDiesJustAfterALinkThins` demands what it did, and passes. The stories `site_marker_refuses_the_old_leader`, `skipped_backlog_is_sent_again` and `backlog_and_a_loss_at_every_size` have mutants.
+`site_marker_meets_a_second_fault` has a restart, an old disk, a cut or the old leader's return at every step. `TestTheWarningHeedsTheMarkerOfASite` has the forced recovery, and membership.pml the rule.
+`TestRandomSeedsWithABacklog` begins its chaos just after a marker. In a sweep of 2,500 seeds, 2,217 had one, and none failed. fencing.pml still does not have the rule.
+
+**What the seeds found.** One rolled the new leader's disk back just after the markers, so that no disk had the marked entries, and writes were refused for good. That is right: the change had been committed, and that site was then the last.
+The simulator already excused this for a witness's marker, and now does for a site's.
+
+**Cost.** A field in the log's state, in format 10. Nothing in normal running. After such a loss, one of three sites votes alone, where two would have after the pause.
+Four older rules for long stalls are now needed only before format 10, so their stories are told in both formats.
+
+Index: availability | small writes stopped if the leader died just after a link thinned; a voter now skips its backlog with a marker
