@@ -35,7 +35,7 @@
 //	copy.go        why a vote needs a whole copy of the data behind it
 //	outbid.go      why a witness cannot stop the cluster by naming ever later terms
 //	congestion.go  slowing writes to what the voters' links carry
-//	node.go        a site's inputs and outputs; config.go has its settings
+//	node.go        a site's inputs and outputs; config.go has its settings, and takes in a new layout
 //	raft.go        every call into Raft
 //	replica.go     writing the log, and applying what is committed
 //	links.go       who hears whom, and how quickly, by the statistics of package linkstat
@@ -59,8 +59,7 @@
 //
 // What an operator does, and sees:
 //
-//	hosts.go       hosts that join the cluster, and retire from it
-//	maintenance.go planned handovers, drains and stops
+//	maintenance.go planned handovers, drains, retirements and stops
 //	status.go      events, and the reasons for refusals
 //
 // Invariant: any group of hosts that can elect a leader includes one that holds

@@ -186,3 +186,17 @@ func (n *Node) unsettled() string {
 	}
 	return ""
 }
+
+// planRetirement records the layout's retirements in the membership, where they
+// bind a later leader whatever its layout, and stops sending the log to a retired
+// site once it has been voted out, and a voter has a whole copy. Until then the retired site's may be the only one.
+func (n *Node) planRetirement(p *plan) {
+	if fresh := n.cfg.Retired &^ p.retired; fresh != 0 {
+		p.retired |= fresh
+		p.because("retiring %s", n.cfg.names(fresh))
+	}
+	if done := p.sites & p.retired &^ p.voters.Sites; done != 0 && n.carriers(p.voters.Sites) != 0 {
+		p.sites, p.drained = p.sites&^done, p.drained&^done
+		p.because("%s has left for good", n.cfg.names(done))
+	}
+}
