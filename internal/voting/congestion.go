@@ -4,12 +4,17 @@ import (
 	"cmp"
 	"time"
 
+	"holdout/internal/logpos"
 	"holdout/internal/voting/linkstat"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
-// Invariant: load alone leaves no voter behind that takes the log at Timing.MinLinkRate. The leader
-// waits for such a voter once it lacks a fixed amount. A slower one has failed, and the lag bound removes it.
+// Invariant: load alone leaves no voter behind that keeps the minimum rate. The leader waits for such
+// a voter once it lacks more than its window. A slower one has failed, and the lag bound removes it.
+//
+// If the operator states Timing.MinLinkRate, the minimum and the window follow from that. Its default says nothing
+// of the links, so until the load has shown that they carry it, both follow from what they have been carrying.
 
 const (
 	// DefaultMinLinkRate is 100 Mbit/s, over which the largest write takes a third of a second.
@@ -19,6 +24,10 @@ const (
 	// queueTime is the longest that an admitted write should wait for a full link that it needs.
 	// It is half of Timing.Lately, so a follower behind that queue can still be handed the lead.
 	queueTime = 250 * time.Millisecond
+	// firstWindow is the bytes that a voter may lack although it has shown nothing. It is a second of a Trickle.
+	firstWindow = Trickle
+	// longestCrossing is how long a voter may take over one entry. Promise 1 needs it to have that, or be dropped, before the next failure.
+	longestCrossing = 2 * LongestLagBound
 )
 
 // Backlog is the bytes that a voter may lack before writes wait for it, and so the size of the largest entry.
@@ -29,6 +38,25 @@ func (t Timing) Backlog() uint64 { return uint64(float64(t.MinLinkRate) * t.LagB
 func (t Timing) ThinBelow() uint64 { return t.MinLinkRate * 4 / 5 }
 
 func (n *Node) isThin(limit uint64) bool { return limit != 0 && limit < n.cfg.Timing.ThinBelow() }
+
+// goesByLoad reports that nobody has stated what the links carry, and that the load has not shown them to carry the default.
+func (n *Node) goesByLoad() bool {
+	return n.cfg.Timing.MinLinkRate == DefaultMinLinkRate && n.measured.Demand.Log < DefaultMinLinkRate
+}
+
+// leastRate is the bytes a second under which a follower has failed. Half of the load is what the policy asks of a voter's link.
+// A flood does not raise the load beyond that link, because of the window. A slow disk or busy cores get no such allowance.
+func (n *Node) leastRate(h quorum.Host) uint64 {
+	if n.goesByLoad() && n.links[h] != nil && n.syncsPromptly(h) && n.starvation(h) < ShortOfCores {
+		return max(Trickle, n.measured.Demand.Log/2)
+	}
+	return n.cfg.Timing.ThinBelow()
+}
+
+// linkFails reports that a reading of the link to a follower is under that rate.
+func (n *Node) linkFails(h quorum.Host, limit uint64) bool {
+	return limit != 0 && limit < n.leastRate(h)
+}
 
 // followers is the other voting sites, present or outgoing, that are in touch.
 func (n *Node) followers() quorum.HostSet {
@@ -73,6 +101,11 @@ func (n *Node) LogLimit() (limit uint64) {
 	return limit
 }
 
+// LinksLimitLoad reports that the link to a voter or to an entry point shows a limit, so that clients may want more than is served.
+func (n *Node) LinksLimitLoad() bool {
+	return (n.members.VotingSites() | n.cfg.Witnesses).Where(func(h quorum.Host) bool { return n.measured.Capacity[h] != protocol.Capacity{} }) != 0
+}
+
 // Room is how much more the links to the voters can take.
 type Room uint8
 
@@ -86,24 +119,56 @@ const (
 )
 
 // Room is what a leader's owner must go by.
-func (n *Node) Room() Room {
+func (n *Node) Room() (room Room) {
 	l := n.lead
 	if l == nil {
 		return Ample
 	}
-	var most uint64
+	if n.linksFull() {
+		return Congested
+	}
 	for h := range (n.members.Voters.Sites & l.verdict.fit).Without(n.cfg.Host).All() {
-		if lacks := n.missingBytes(h); lacks > most && n.inTouch(h) && n.keepsMinimum(h) {
-			most = lacks
+		if n.inTouch(h) && n.keepsMinimum(h) {
+			room = max(room, n.roomAt(h))
 		}
 	}
-	switch backlog := n.cfg.Timing.Backlog(); {
-	case most > backlog || n.linksFull():
+	return room
+}
+
+// roomAt is the room that one follower leaves.
+func (n *Node) roomAt(h quorum.Host) Room {
+	l, lacks, most := n.lead, n.missingBytes(h), n.cfg.Timing.Backlog()
+	window := most / 2
+	if lacks > firstWindow && n.goesByLoad() {
+		window = min(window, n.window(h))
+		if most = window; l.reached(h) < l.large.index { // small writes may follow the large one that has filled it
+			most += l.large.bytes
+		}
+	}
+	switch {
+	case lacks > most:
 		return Congested
-	case most > backlog/2:
+	case lacks > window:
 		return Crowded
 	}
 	return Ample
+}
+
+// window is the bytes that a follower may lack, by what it has been taking. Like TCP's, it doubles with each round trip until
+// a queue has formed, which is then half a second long. The share for the load lets a new leader go on where the last one
+// stopped. It is under a second's worth, or the load that it admits would raise it without end.
+func (n *Node) window(h quorum.Host) uint64 {
+	t, link := &n.lead.timeline, n.links[h]
+	underWay := 2*queueTime + link.RoundTrip() + 2*link.disk
+	has := t.BytesUpTo(n.lead.reached(h))
+	taken := has - min(has, t.BytesBefore(n.awake-2*underWay))
+	return firstWindow + max(taken, n.measured.Demand.Log/2)
+}
+
+// largeWrite is a leader's latest write of more than firstWindow.
+type largeWrite struct {
+	index logpos.Index // of its last entry
+	bytes uint64
 }
 
 // missingBytes is the bytes of this term that a site has not synced, whether or not the leader has.
@@ -134,6 +199,7 @@ type uptake struct {
 	shortfall float64       // bytes by which it has since fallen short of the minimum rate
 	has       uint64        // of this term
 	countedAt time.Duration // when those were last brought up to date
+	crossing  time.Duration // when it was last seen to wait only for a large entry to cross its link
 
 	limit      uint64        // that its link last showed
 	limitUntil time.Duration // when that is forgotten
@@ -144,7 +210,7 @@ func (n *Node) noteUptake() {
 	l, t := n.lead, n.cfg.Timing
 	for h := range n.cfg.Sites.Without(n.cfg.Host).All() {
 		u, has := &l.peers[h].uptake, l.timeline.BytesUpTo(l.reached(h))
-		due := float64(t.ThinBelow()) * (n.awake - u.countedAt).Seconds()
+		due := float64(n.leastRate(h)) * (n.awake - u.countedAt).Seconds()
 		u.shortfall = max(u.shortfall+due-float64(has-min(has, u.has)), 0)
 		if u.behind = l.timeline.Age(l.reached(h), n.awake) > n.links[h].RoundTrip()+t.Lately; !u.behind {
 			u.shortfall = 0
@@ -154,15 +220,38 @@ func (n *Node) noteUptake() {
 		if u.throughput.Note(has, limit != 0, n.awake); limit != 0 {
 			u.limit, u.limitUntil = limit, n.awake+LongestLagBound
 		}
+		if n.awaitsCrossing(h) {
+			u.crossing, l.awaited = n.awake, n.awake
+		}
 	}
+}
+
+// awaitsCrossing reports that a voter lags only because one entry needs so long on a link that has not failed. Another leader
+// could not spare it that time. Writes are held back from the lag bound on, so after any other fault it is not waited for.
+func (n *Node) awaitsCrossing(h quorum.Host) bool {
+	l, voters := n.lead, n.members.VotingSites()
+	limit := n.measured.Capacity[h].Out
+	if limit == 0 || !voters.Has(h) || n.linkFails(h, limit) || n.followers().Where(n.syncsPromptly).With(n.cfg.Host) != voters {
+		return false
+	}
+	needs := time.Duration(float64(l.timeline.NextAfter(l.reached(h))) / float64(limit) * float64(time.Second))
+	return needs > n.cfg.Timing.LagBound/2 && needs < longestCrossing && n.lag(h) < min(2*needs, longestCrossing)
+}
+
+// needlessLag is the part of a site's lag since that was last so.
+func (n *Node) needlessLag(h quorum.Host) time.Duration {
+	if crossing := n.lead.peers[h].crossing; crossing != 0 {
+		return min(n.lag(h), n.awake-crossing)
+	}
+	return n.lag(h)
 }
 
 // keepsMinimum reports that a follower is current, or has taken the log at the minimum rate since it last was.
 // The write that is crossing cannot be acknowledged in part, so it counts in its favor.
 func (n *Node) keepsMinimum(h quorum.Host) bool {
 	l := n.lead
-	allowed := float64(l.timeline.NextAfter(l.reached(h))) + float64(n.cfg.Timing.MinLinkRate)*queueTime.Seconds()
-	return l.peers[h].shortfall <= allowed && !n.isThin(n.measured.Capacity[h].Out)
+	allowed := float64(l.timeline.NextAfter(l.reached(h))) + float64(n.leastRate(h)*5/4)*queueTime.Seconds()
+	return l.peers[h].shortfall <= allowed && !n.linkFails(h, n.measured.Capacity[h].Out)
 }
 
 // burdened is the followers whose lag the load may explain. They keep the minimum rate, or their links
@@ -183,6 +272,6 @@ func (n *Node) linkBound() quorum.HostSet {
 	}
 	return burdened.Where(func(h quorum.Host) bool {
 		p := n.lead.peers[h]
-		return n.awake >= p.limitUntil || !n.isThin(p.limit)
+		return n.awake >= p.limitUntil || !n.linkFails(h, p.limit)
 	})
 }

@@ -80,7 +80,9 @@ func (n *Node) write(w protocol.Write) {
 	for _, e := range w.Entries {
 		p.bytes += uint64(len(e.GetData())) + 1
 	}
-	p.last = n.last.Index
+	if p.last = n.last.Index; n.lead != nil && p.bytes > firstWindow {
+		n.lead.large = largeWrite{index: p.last, bytes: p.bytes}
+	}
 	n.pendingBytes += p.bytes
 	n.pending, n.writes = append(n.pending, p), append(n.writes, w)
 }

@@ -88,6 +88,7 @@ func (s *site) estimateDemand() {
 			bytes += s.unreleased[0].bytes
 		}
 		s.served.Add(uint64(bytes), s.w.now)
+		s.served.ForgetBurst(s.node.LinksLimitLoad())
 	}
 	s.w.after(bandwidth.Every, s.estimateDemand)
 }

@@ -3,29 +3,8 @@ package votingsim
 import (
 	"testing"
 
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/votingsim/prose"
 )
-
-// In each of these a link is far under the minimum rate while a huge write crosses it. Some tellings break the given
-// sentence, and none may break another. The story huge_write_on_a_failed_link_costs_only_time tells how they go on.
-func TestStoriesBelowTheMinimumLinkRate(t *testing.T) {
-	for name, broken := range map[string]string{
-		"oversize_write_costs_no_copy": `has changed at most 0 times"`,
-	} {
-		story := readStory(t, "testdata/limits/"+name+".story")
-		var seen error
-		for paths := []*prose.Path{{}}; len(paths) > 0; paths = append(paths[1:], paths[0].Branches()...) {
-			if err := story.Tell(paths[0], Options{}); err != nil {
-				known.Bug(t, "huge-write-on-a-thin-link", broken, err)
-				seen = err
-			}
-		}
-		if seen == nil {
-			t.Errorf("%s now passes, so make it an ordinary story", name)
-		}
-	}
-}
 
 // The largest write needs 16 s to reach one voter of five, whose links have failed.
 func TestWritesResumeWhileAHugeOneCrossesAThinLink(t *testing.T) {

@@ -35,7 +35,9 @@ func TestAFloodCostsNoCopyUnderTheDefaultLinkRate(t *testing.T) {
 	if err := tellWith(story, "The minimum link rate is 5 Mbit/s."); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, "flood-on-thin-links-costs-copies", `"The voting set has changed at most 0 times"`, tellWith(story, ""))
+	if err := tellWith(story, ""); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // The same bytes are written calmly or at once. A site that was dropped waits up to 20 s for its vote in either case.
@@ -47,7 +49,9 @@ func TestABurstThatHasEndedKeepsNoSiteOut(t *testing.T) {
 	if err := tellWith(story, 20); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, "ended-burst-keeps-a-site-out", `votes again": it does not happen`, tellWith(story, 1000))
+	if err := tellWith(story, 1000); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // The witness runs for 80 ms at a time. No link and no log has any fault.

@@ -6,11 +6,15 @@ import "time"
 // thin slows the traffic to its own rate, and must stay below the estimate until the leader has acted.
 const trafficMemory = 20 * time.Second
 
+// burstMemory is how long a higher rate counts while no link shows a limit. That is several times what a limit takes to show.
+const burstMemory = 5 * time.Second
+
 // Traffic is the bytes a second that have lately been carried: the highest mean over a second, which then fades.
 // It never makes a link thin. It sets the size of trials, and tells whether a thin link is in anybody's way.
 type Traffic struct {
 	mean, rate float64
 	at         time.Duration
+	doubted    time.Duration // when the mean last gave the rate, or may have been held down by a link
 }
 
 // Add takes in the bytes that were carried since the last call, and gives the rate. It should be called once in Every.
@@ -21,7 +25,17 @@ func (t *Traffic) Add(bytes uint64, now time.Duration) uint64 {
 	return t.Rate()
 }
 
-// Rate is what Add last gave.
+// ForgetBurst should follow each Add, with whether any link that carries the traffic shows a limit.
+// If none has for a while, clients want no more than they get, and the present rate is the demand.
+func (t *Traffic) ForgetBurst(limited bool) {
+	if limited || t.mean >= t.rate {
+		t.doubted = t.at
+	} else if t.at-t.doubted >= burstMemory {
+		t.rate = t.mean
+	}
+}
+
+// Rate is the last estimate.
 func (t *Traffic) Rate() uint64 { return uint64(t.rate) }
 
 // Set starts again from a rate that was measured elsewhere.

@@ -52,6 +52,11 @@ func (t *Timeline) Age(i logpos.Index, now time.Duration) time.Duration {
 
 func (t *Timeline) BytesUpTo(i logpos.Index) uint64 { return t.bytesOfFirst(t.after(i)) }
 
+// BytesBefore is the bytes that the leader had synced before a time.
+func (t *Timeline) BytesBefore(at time.Duration) uint64 {
+	return t.bytesOfFirst(sort.Search(len(t.points), func(k int) bool { return t.points[k].at >= at }))
+}
+
 func (t *Timeline) bytesOfFirst(points int) uint64 {
 	if points > 0 {
 		return t.points[points-1].bytes

@@ -1,5 +1,5 @@
 # The links give a third less in the middle of a flood. They still carry the usual load many times over.
-The minimum link rate is 2 Mbit/s.
+Either the minimum link rate is 2 Mbit/s, or nothing happens.
 For every N of 2, 3 and 5:
 The cluster is down to N sites and three witnesses.
 The links from the sites to the sites carry 3 Mbit/s.

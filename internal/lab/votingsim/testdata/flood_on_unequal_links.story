@@ -1,6 +1,6 @@
 # Only one site's links have a limit, and it is far above the usual load. The others could carry a flood
 # without it, but that is no reason to give up a copy. The flood is slowed instead.
-The minimum link rate is 2 Mbit/s.
+Either the minimum link rate is 2 Mbit/s, or nothing happens.
 For every N of 3 and 5:
 The cluster is down to N sites and three witnesses.
 Call one of the followers X.
