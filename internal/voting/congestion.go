@@ -208,6 +208,7 @@ type uptake struct {
 
 func (n *Node) noteUptake() {
 	l, t := n.lead, n.cfg.Timing
+	allWork := n.followers().Where(n.syncsPromptly).With(n.cfg.Host) == n.members.VotingSites()
 	for h := range n.cfg.Sites.Without(n.cfg.Host).All() {
 		u, has := &l.peers[h].uptake, l.timeline.BytesUpTo(l.reached(h))
 		due := float64(n.leastRate(h)) * (n.awake - u.countedAt).Seconds()
@@ -220,18 +221,18 @@ func (n *Node) noteUptake() {
 		if u.throughput.Note(has, limit != 0, n.awake); limit != 0 {
 			u.limit, u.limitUntil = limit, n.awake+LongestLagBound
 		}
-		if n.awaitsCrossing(h) {
+		if !allWork {
+			u.crossing = 0 // writes are held back from the lag bound on, which promise 5 does not allow after a loss
+		} else if n.awaitsCrossing(h) {
 			u.crossing, l.awaited = n.awake, n.awake
 		}
 	}
 }
 
-// awaitsCrossing reports that a voter lags only because one entry needs so long on a link that has not failed. Another leader
-// could not spare it that time. Writes are held back from the lag bound on, so after any other fault it is not waited for.
+// awaitsCrossing reports that a voter lags only because one entry needs so long on a link that has not failed.
 func (n *Node) awaitsCrossing(h quorum.Host) bool {
-	l, voters := n.lead, n.members.VotingSites()
-	limit := n.measured.Capacity[h].Out
-	if limit == 0 || !voters.Has(h) || n.linkFails(h, limit) || n.followers().Where(n.syncsPromptly).With(n.cfg.Host) != voters {
+	l, limit := n.lead, n.measured.Capacity[h].Out
+	if limit == 0 || !n.members.VotingSites().Has(h) || n.linkFails(h, limit) {
 		return false
 	}
 	needs := time.Duration(float64(l.timeline.NextAfter(l.reached(h))) / float64(limit) * float64(time.Second))

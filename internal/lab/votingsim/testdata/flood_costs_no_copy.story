@@ -1,6 +1,6 @@
 # The links carry the usual load many times over, and a flood is more than any of them carries.
 # It is slowed to what the thinnest carries, so that no voter falls behind.
-Either the minimum link rate is 0.7 Mbit/s, or nothing happens.
+The minimum link rate is 0.7 Mbit/s.
 For every N of 2, 3, 4 and 5:
 The cluster is down to N sites and three witnesses.
 Call one of the followers X.
