@@ -25,3 +25,29 @@ func TestTrafficOutlastsALinkThatSlowsItAndThenFades(t *testing.T) {
 		t.Errorf("a minute later it is still %s", Text(rate))
 	}
 }
+
+func TestALumpIsNoMoreTrafficThanItsLinkCarries(t *testing.T) {
+	const link, entry = 125_000, 256 << 10
+	var traffic Traffic
+	if rate := traffic.AddThrough(link, entry, 2*time.Second); rate > link {
+		t.Errorf("one entry over %s reads as %s", Text(link), Text(rate))
+	}
+}
+
+func TestABurstIsForgottenUnlessALinkShowsALimit(t *testing.T) {
+	const burst = 10_000_000
+	for _, limited := range []bool{false, true} {
+		var traffic Traffic
+		traffic.Add(burst, 0)
+		for now := Every; now <= 2*burstMemory; now += Every {
+			if now < burstMemory && traffic.Rate() < burst/2 {
+				t.Fatalf("it is forgotten after %v, before a limit could show", now)
+			}
+			traffic.Add(0, now)
+			traffic.ForgetBurst(limited)
+		}
+		if kept := traffic.Rate() > burst/100; kept != limited {
+			t.Errorf("with a limit (%v), it ends at %s", limited, Text(traffic.Rate()))
+		}
+	}
+}
