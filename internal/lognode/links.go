@@ -59,8 +59,12 @@ func (s *Server) measureLinks() error {
 	if r := s.leadership.Load(); r == nil {
 		s.demand.set(demand)
 	} else {
-		next.Demand = s.demand.add(r.releasedBytes.Swap(0), limit, readings, now)
-		s.voter.between(func() { s.demand.log.ForgetBurst(s.voter.node.LinksLimitLoad()) })
+		released := r.releasedBytes.Swap(0)
+		var ceiling uint64
+		var limited bool
+		s.voter.between(func() { ceiling, limited = s.voter.node.LoadCeiling(), s.voter.node.LinksLimitLoad() })
+		next.Demand = s.demand.add(released, ceiling, readings, now)
+		s.demand.log.ForgetBurst(limited)
 	}
 	if bandwidth.Full(limit, next.Demand.Log) {
 		next.bottleneck = fmt.Sprintf("the links from %s to the other voters carry only %s", s.site, bandwidth.Text(limit))
@@ -154,8 +158,8 @@ func (d *demand) set(to protocol.Demand) {
 	d.replies.Set(to.Replies)
 }
 
-// add takes in the bytes that were released since the last call over links with that limit, and those that the busiest entry point sent and got.
-func (d *demand) add(released, limit uint64, readings map[cluster.Process]bandwidth.Reading, now time.Duration) protocol.Demand {
+// add takes in the bytes that were released since the last call, up to a rate, and those that the busiest entry point sent and got.
+func (d *demand) add(released, ceiling uint64, readings map[cluster.Process]bandwidth.Reading, now time.Duration) protocol.Demand {
 	var requests, replies uint64
 	from, to := map[string]uint64{}, map[string]uint64{}
 	for peer, r := range readings {
@@ -164,7 +168,7 @@ func (d *demand) add(released, limit uint64, readings map[cluster.Process]bandwi
 			requests, replies = max(requests, from[entry]), max(replies, to[entry])
 		}
 	}
-	return protocol.Demand{Log: d.log.AddThrough(limit, released, now), Requests: d.requests.Add(requests, now), Replies: d.replies.Add(replies, now)}
+	return protocol.Demand{Log: d.log.AddThrough(ceiling, released, now), Requests: d.requests.Add(requests, now), Replies: d.replies.Add(replies, now)}
 }
 
 // noteLinksEvery is how often the routes learn which copies are near.

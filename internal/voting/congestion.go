@@ -45,7 +45,7 @@ func (n *Node) goesByLoad() bool {
 }
 
 // leastRate is the bytes a second under which a follower has failed. Half of the load is what the policy asks of a voter's link.
-// A flood does not raise the load beyond that link, because of the window. A slow disk or busy cores get no such allowance.
+// A flood does not raise the load beyond that link, because of the window and the ceiling. A slow disk or busy cores get no such allowance.
 func (n *Node) leastRate(h quorum.Host) uint64 {
 	if n.goesByLoad() && n.links[h] != nil && n.syncsPromptly(h) && n.starvation(h) < ShortOfCores {
 		return max(Trickle, n.measured.Demand.Log/2)
@@ -101,6 +101,27 @@ func (n *Node) LogLimit() (limit uint64) {
 	return limit
 }
 
+// LoadCeiling is the most that the load can be said to have risen to, or zero for any rate. It is what the voters
+// carry for which writes wait. The others release a window's worth at once, which shows nothing that could be kept up.
+func (n *Node) LoadCeiling() uint64 {
+	ceiling := n.LogLimit()
+	if n.lead == nil || !n.goesByLoad() {
+		return ceiling
+	}
+	for h := range n.pacers().All() {
+		if n.missingBytes(h) > firstWindow {
+			rate := cmp.Or(n.measured.Capacity[h].Out, max(Trickle, n.taken(h)))
+			ceiling = min(cmp.Or(ceiling, rate), rate)
+		}
+	}
+	return ceiling
+}
+
+// pacers is the followers for which writes wait once their windows are full.
+func (n *Node) pacers() quorum.HostSet {
+	return (n.members.Voters.Sites & n.lead.verdict.fit).Without(n.cfg.Host).Where(func(h quorum.Host) bool { return n.inTouch(h) && n.keepsMinimum(h) })
+}
+
 // LinksLimitLoad reports that the link to a voter or to an entry point shows a limit, so that clients may want more than is served.
 func (n *Node) LinksLimitLoad() bool {
 	return (n.members.VotingSites() | n.cfg.Witnesses).Where(func(h quorum.Host) bool { return n.measured.Capacity[h] != protocol.Capacity{} }) != 0
@@ -120,17 +141,14 @@ const (
 
 // Room is what a leader's owner must go by.
 func (n *Node) Room() (room Room) {
-	l := n.lead
-	if l == nil {
+	if n.lead == nil {
 		return Ample
 	}
 	if n.linksFull() {
 		return Congested
 	}
-	for h := range (n.members.Voters.Sites & l.verdict.fit).Without(n.cfg.Host).All() {
-		if n.inTouch(h) && n.keepsMinimum(h) {
-			room = max(room, n.roomAt(h))
-		}
+	for h := range n.pacers().All() {
+		room = max(room, n.roomAt(h))
 	}
 	return room
 }
@@ -158,11 +176,15 @@ func (n *Node) roomAt(h quorum.Host) Room {
 // a queue has formed, which is then half a second long. The share for the load lets a new leader go on where the last one
 // stopped. It is under a second's worth, or the load that it admits would raise it without end.
 func (n *Node) window(h quorum.Host) uint64 {
+	return firstWindow + max(n.taken(h), n.measured.Demand.Log/2)
+}
+
+// taken is the bytes that a follower has synced of the last second's writes, or a little more.
+func (n *Node) taken(h quorum.Host) uint64 {
 	t, link := &n.lead.timeline, n.links[h]
 	underWay := 2*queueTime + link.RoundTrip() + 2*link.disk
 	has := t.BytesUpTo(n.lead.reached(h))
-	taken := has - min(has, t.BytesBefore(n.awake-2*underWay))
-	return firstWindow + max(taken, n.measured.Demand.Log/2)
+	return has - min(has, t.BytesBefore(n.awake-2*underWay))
 }
 
 // largeWrite is a leader's latest write of more than firstWindow.

@@ -87,7 +87,7 @@ func (s *site) estimateDemand() {
 		for ; len(s.unreleased) > 0 && s.unreleased[0].index <= s.released.Index; s.unreleased = s.unreleased[1:] {
 			bytes += s.unreleased[0].bytes
 		}
-		s.served.AddThrough(s.node.LogLimit(), uint64(bytes), s.w.now)
+		s.served.AddThrough(s.node.LoadCeiling(), uint64(bytes), s.w.now)
 		s.served.ForgetBurst(s.node.LinksLimitLoad())
 	}
 	s.w.after(bandwidth.Every, s.estimateDemand)

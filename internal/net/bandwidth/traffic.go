@@ -20,8 +20,8 @@ type Traffic struct {
 // Add takes in the bytes that were carried since the last call, and gives the rate. It should be called once in Every.
 func (t *Traffic) Add(bytes uint64, now time.Duration) uint64 { return t.AddThrough(0, bytes, now) }
 
-// AddThrough is Add for bytes that have all crossed a link with that limit, unless it is zero.
-// They arrive in lumps that took seconds to cross, and are no sign of more traffic than it carries.
+// AddThrough is Add for bytes that must all cross a link with that limit, unless it is zero.
+// They come in lumps that take seconds to cross, and are no sign of more traffic than it carries.
 func (t *Traffic) AddThrough(limit, bytes uint64, now time.Duration) uint64 {
 	passed := min(max(now-t.at, Every), time.Second)
 	t.mean, t.at = t.mean*(1-passed.Seconds())+float64(bytes), now
