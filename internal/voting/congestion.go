@@ -45,9 +45,10 @@ func (n *Node) goesByLoad() bool {
 }
 
 // leastRate is the bytes a second under which a follower has failed. Half of the load is what the policy asks of a voter's link.
-// A flood does not raise the load beyond that link, because of the window and the ceiling. A slow disk or busy cores get no such allowance.
+// A flood does not raise the load beyond that link, because of the window and the ceiling.
+// A slow disk or busy cores get no such allowance, unless the link has lately shown a limit too.
 func (n *Node) leastRate(h quorum.Host) uint64 {
-	if n.goesByLoad() && n.links[h] != nil && n.syncsPromptly(h) && n.starvation(h) < ShortOfCores {
+	if n.goesByLoad() && n.links[h] != nil && (n.awake < n.lead.peers[h].limitUntil || n.syncsPromptly(h) && n.starvation(h) < ShortOfCores) {
 		return max(Trickle, n.measured.Demand.Log/2)
 	}
 	return n.cfg.Timing.ThinBelow()
