@@ -156,18 +156,18 @@ func (n *Node) Room() (room Room) {
 
 // roomAt is the room that one follower leaves.
 func (n *Node) roomAt(h quorum.Host) Room {
-	l, lacks, most := n.lead, n.missingBytes(h), n.cfg.Timing.Backlog()
-	window := most / 2
+	l, lacks, window := n.lead, n.missingBytes(h), n.cfg.Timing.Backlog()
+	var large uint64
 	if lacks > firstWindow && n.goesByLoad() {
 		window = min(window, n.window(h))
-		if most = window; l.reached(h) < l.large.index { // small writes may follow the large one that has filled it
-			most += l.large.bytes
+		if l.reached(h) < l.large.index && n.measured.Capacity[h].Out == 0 { // small writes may follow it, unless the link is full
+			large = l.large.bytes
 		}
 	}
 	switch {
-	case lacks > most:
+	case lacks > window+large:
 		return Congested
-	case lacks > window:
+	case lacks > window/2:
 		return Crowded
 	}
 	return Ample
@@ -236,7 +236,7 @@ func (n *Node) noteUptake() {
 		u, has := &l.peers[h].uptake, l.timeline.BytesUpTo(l.reached(h))
 		due := float64(n.leastRate(h)) * (n.awake - u.countedAt).Seconds()
 		u.shortfall = max(u.shortfall+due-float64(has-min(has, u.has)), 0)
-		if u.behind = l.timeline.Age(l.reached(h), n.awake) > n.links[h].RoundTrip()+t.Lately; !u.behind {
+		if u.behind = l.timeline.Age(l.reached(h), n.awake) > n.links[h].RoundTrip()+t.Lately; !u.behind || u.has == 0 && has != 0 {
 			u.shortfall = 0
 		}
 		u.has, u.countedAt = has, n.awake
@@ -272,10 +272,12 @@ func (n *Node) needlessLag(h quorum.Host) time.Duration {
 
 // keepsMinimum reports that a follower is current, or has taken the log at the minimum rate since it last was.
 // The write that is crossing cannot be acknowledged in part, so it counts in its favor.
+// A backlog from an earlier term is not counted at all, so a full link's reading speaks for that.
 func (n *Node) keepsMinimum(h quorum.Host) bool {
-	l := n.lead
+	l, limit := n.lead, n.measured.Capacity[h].Out
+	inherited := l.reached(h) < l.first && limit != 0 && n.syncsPromptly(h)
 	allowed := float64(l.timeline.NextAfter(l.reached(h))) + float64(n.leastRate(h)*5/4)*queueTime.Seconds()
-	return l.peers[h].shortfall <= allowed && !n.linkFails(h, n.measured.Capacity[h].Out)
+	return (inherited || l.peers[h].shortfall <= allowed) && !n.linkFails(h, limit)
 }
 
 // burdened is the followers whose lag the load may explain. They keep the minimum rate, or their links
