@@ -254,12 +254,20 @@ func (n *Node) noteUptake() {
 
 // awaitsCrossing reports that a voter lags only because one entry needs so long on a link that has not failed.
 func (n *Node) awaitsCrossing(h quorum.Host) bool {
-	l, limit := n.lead, n.measured.Capacity[h].Out
-	if limit == 0 || !n.members.VotingSites().Has(h) || n.linkFails(h, limit) {
+	if !n.members.VotingSites().Has(h) || n.linkFails(h, n.measured.Capacity[h].Out) {
 		return false
 	}
-	needs := time.Duration(float64(l.timeline.NextAfter(l.reached(h))) / float64(limit) * float64(time.Second))
+	needs := n.crossingTime(h)
 	return needs > n.cfg.Timing.LagBound/2 && needs < longestCrossing && n.lag(h) < min(2*needs, longestCrossing)
+}
+
+// crossingTime is how long the first write that a follower lacks takes on its link, or zero if that shows no limit.
+func (n *Node) crossingTime(h quorum.Host) time.Duration {
+	l, limit := n.lead, n.measured.Capacity[h].Out
+	if limit == 0 {
+		return 0
+	}
+	return time.Duration(float64(l.timeline.NextAfter(l.reached(h))) / float64(limit) * float64(time.Second))
 }
 
 // needlessLag is the part of a site's lag since that was last so.
@@ -271,13 +279,13 @@ func (n *Node) needlessLag(h quorum.Host) time.Duration {
 }
 
 // keepsMinimum reports that a follower is current, or has taken the log at the minimum rate since it last was.
-// The write that is crossing cannot be acknowledged in part, so it counts in its favor.
+// The write that is crossing cannot be acknowledged in part, so it counts in its favor, unless it needs too long.
 // A backlog from an earlier term is not counted at all, so a full link's reading speaks for that.
 func (n *Node) keepsMinimum(h quorum.Host) bool {
 	l, limit := n.lead, n.measured.Capacity[h].Out
 	inherited := l.reached(h) < l.first && limit != 0 && n.syncsPromptly(h)
 	allowed := float64(l.timeline.NextAfter(l.reached(h))) + float64(n.leastRate(h)*5/4)*queueTime.Seconds()
-	return (inherited || l.peers[h].shortfall <= allowed) && !n.linkFails(h, limit)
+	return (inherited || l.peers[h].shortfall <= allowed) && !n.linkFails(h, limit) && n.crossingTime(h) < longestCrossing
 }
 
 // burdened is the followers whose lag the load may explain. They keep the minimum rate, or their links
