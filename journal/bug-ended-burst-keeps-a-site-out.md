@@ -6,8 +6,11 @@
 
 **Cause.** A link under `min_link_rate` must carry a quarter more than the load before its site gets a seat. The load is `bandwidth.Traffic`: the busiest recent second, which fades with a time constant of 20 s. So a burst still counts long after its end.
 
-**Still open.** No fix has been tried. The memory has a purpose, since a link that thins slows the traffic to its own rate. Giving a seat probably needs the present load, and only taking one the remembered load.
+**Fix.** The memory has one purpose: a link that thins slows the traffic to its own rate. So it is kept only while the link to a voter or an entry point shows a limit. After 5 s without one, the present rate is the demand.
+We had meant to give seats by the present load, and take them by the remembered one. A site would then have lost its new seat 5 s later.
 
-**Test.** `TestABurstThatHasEndedKeepsNoSiteOut` is expected to fail. After 2 MB in 10 s, the site that has caught up votes within 20 s. After the same bytes in 0.2 s, it takes 30 to 40 s.
+**Cost.** If bursts come further apart than 5 s and its probation, a thin site gets its vote between them. It then slows the next burst, or is dropped again if its link is under a stated rate.
 
-Index: availability | a remembered burst counts as the load, and keeps a site with thin links out; open
+**Tests.** `TestABurstThatHasEndedKeepsNoSiteOut` demands what it did, and passes. `TestABurstIsForgottenUnlessALinkShowsALimit` has both halves of the rule.
+
+Index: availability | a remembered burst counted as the load, and kept a site with thin links out

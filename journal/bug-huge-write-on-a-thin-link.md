@@ -1,6 +1,6 @@
 # One huge write stopped all writes while it crossed a thin link
 
-**Still open.** It was listed as a limit for a while, since links this thin are under [a stated minimum](min-link-rate.md). But a thin link is an ordinary fault, and promise 5 has no exception for it. The clearance and the abandoning that are described here were deleted when the minimum came in, and no fix has been tried since.
+**Fixed in format 10,** by [the last section's rules](#the-fix-that-stands). The clearance and the abandoning that come first here were deleted when [a stated minimum](min-link-rate.md) came in. The bug was then listed as a limit for a while, but promise 5 has no exception for a thin link.
 
 **How it showed.** An independent review worked it out from the code, and a second showed it in the voting simulator. One voter of five has links of 2 Mbit/s, the leader takes one write of 4 MB, and another site dies.
 Writes had not resumed 10 s later, which breaks promise 5. No answer was wrong.
@@ -97,4 +97,20 @@ A second review tried to make the 10 s cost a copy or an election on steady link
 All were served with the demo's delays (1.1 s), with round trips of 200 and 400 ms (2.7 s), and with every link at 7 to 10 Mbit/s. Beside a stream of 100 KB writes, one voter's link of 7.5 Mbit/s had four of six refused, and one of 5.5 all six.
 The demo's links have no slow start, so real TCP over long round trips is still untried.
 
-Index: availability | all writes waited while a huge one crossed a voter's thin link; open
+## The fix that stands
+
+On release 1.4.0, the pause reached 131 s on the real programs.
+
+- **After a loss, the voter [skips its backlog](bug-backlog-on-a-thin-link.md#the-fix).** It does not matter who has the write, or whether it was committed. So that one rule covers a lost follower, a lost leader and a stalled disk, where the abandoning covered only the first.
+- **With no other fault, a voter gets up to 10 s for one entry,** if its link has not failed. The release is not withheld, as it was in release 1.3.0. That had been for promise 1, and the first rule now drops the voter within 5 s of any loss.
+
+We first let that time run on after another fault. `loss_with_a_full_window` then failed in 6 of 216 tellings, since a follower's stalled disk shows only once the write has crossed.
+We also made writes wait for a voter whose entry needed 29 s. The leader then wrote nothing, and was late to notice that its own disk had stalled.
+
+**Tests.** The three that had become expected failures demand what they did, and pass: `needed_link_thins_behind_a_huge_write`, `oversize_write_costs_no_copy` and `TestWritesResumeWhenALinkThinsUnderAHugeOneAndASiteIsLost`.
+So does the test of the leader's death, and that of a follower's stalled disk now allows 10 s where it allowed 90. `loss_with_a_full_window` has its write of 1.5 MB again, with and without a stated rate.
+
+**Cost.** Other writes wait while such an entry crosses. One that needs over 10 s still costs its voter the seat, where release 1.3.0 tried the links and refused it. A stated `min_link_rate` refuses it too.
+Writes do not enter the log in pieces, so [a huge one still delays the others](bug-neighbour-latency.md).
+
+Index: availability | all writes waited while a huge one crossed a voter's thin link

@@ -34,6 +34,8 @@ The meter also raises a limit to what has since been delivered. A false reading 
 
 ## What was given up
 
+Most of this has since been won back: see [the huge write](bug-huge-write-on-a-thin-link.md#the-fix-that-stands) and [the flood](bug-flood-on-thin-links-costs-copies.md).
+
 With the default minimum and no other change, seven stories and one test of the voting simulator failed. Three are floods, which pass once they state their links. One also needed a write that such a minimum allows. One passes again with a fix below. The others are now [stated limits](../docs/known-issues.md), with links of 1.1 to 2 Mbit/s under writes of 1.5 to 4 MB.
 
 | case | before | now |
