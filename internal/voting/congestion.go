@@ -253,8 +253,9 @@ func (n *Node) noteUptake() {
 }
 
 // awaitsCrossing reports that a voter lags only because one entry needs so long on a link that has not failed.
+// Under a stated rate, such an entry is refused instead.
 func (n *Node) awaitsCrossing(h quorum.Host) bool {
-	if !n.members.VotingSites().Has(h) || n.linkFails(h, n.measured.Capacity[h].Out) {
+	if !n.goesByLoad() || !n.members.VotingSites().Has(h) || n.linkFails(h, n.measured.Capacity[h].Out) {
 		return false
 	}
 	needs := n.crossingTime(h)
