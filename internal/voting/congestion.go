@@ -253,13 +253,13 @@ func (n *Node) noteUptake() {
 }
 
 // awaitsCrossing reports that a voter lags only because one entry needs so long on a link that has not failed.
-// Under a stated rate, such an entry is refused instead.
+// No entry that a stated rate allows needs two thirds of the lag bound.
 func (n *Node) awaitsCrossing(h quorum.Host) bool {
-	if !n.goesByLoad() || !n.members.VotingSites().Has(h) || n.linkFails(h, n.measured.Capacity[h].Out) {
+	if !n.members.VotingSites().Has(h) || n.linkFails(h, n.measured.Capacity[h].Out) {
 		return false
 	}
 	needs := n.crossingTime(h)
-	return needs > n.cfg.Timing.LagBound/2 && needs < longestCrossing && n.lag(h) < min(2*needs, longestCrossing)
+	return needs > n.cfg.Timing.LagBound*2/3 && needs < longestCrossing && n.lag(h) < min(2*needs, longestCrossing)
 }
 
 // crossingTime is how long the first write that a follower lacks takes on its link, or zero if that shows no limit.
