@@ -191,6 +191,8 @@ type Replies struct {
 	Replies   []engine.Reply  // one for each command of the form of the batch that ran
 	Heavy     bool            // as the batch was
 	Released  logpos.Position // at or after the batch's entry
+	// WroteLittle means that the batch wrote far less than its own size, so its answer shows nothing of the links between sites. Since format.Sixth.
+	WroteLittle bool
 	// Recorded stands in for Replies, unless it is nil. Only a sender sets it.
 	Recorded engine.RecordedReplies
 }

@@ -141,6 +141,7 @@ type refund struct {
 	window      *admission.Window
 	bytes       int
 	sentAt, now time.Duration
+	wroteLittle bool
 }
 
 func (r *refund) add(t *Handle) {
@@ -154,7 +155,9 @@ func (r *refund) add(t *Handle) {
 }
 
 func (r *refund) end() {
-	if r.bytes > 0 {
+	if r.bytes > 0 && r.wroteLittle {
+		r.window.AnsweredWithoutProof(r.bytes, r.sentAt, r.now)
+	} else if r.bytes > 0 {
 		r.window.Answered(r.bytes, r.sentAt, r.now)
 	}
 	r.bytes = 0

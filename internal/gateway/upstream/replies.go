@@ -43,6 +43,7 @@ func (s *Stream) replied(m *wire.Replies) {
 	if !b.takeAnswer(m.Replies) {
 		return
 	}
+	b.wroteLittle = m.WroteLittle
 	if b.complete && !b.repeated { // or else it is unclear which sending was answered
 		s.RoundTrip.observe(s.router.now() - b.sentAt)
 	}
@@ -109,7 +110,7 @@ func (s *Stream) deliver(b *batch) {
 	withheld, stored := false, 0
 	// The time without a leader is no queue. But an answer that comes just after it is no quicker than others.
 	now := s.router.now()
-	back := refund{sentAt: max(b.sentAt, min(s.since, now-s.RoundTrip.Smoothed)), now: now}
+	back := refund{sentAt: max(b.sentAt, min(s.since, now-s.RoundTrip.Smoothed)), now: now, wroteLittle: b.wroteLittle}
 	for i := range b.handles {
 		switch t := &b.handles[i]; {
 		case t.answered || !b.complete && b.replies[i].Kind == engine.KindParked:

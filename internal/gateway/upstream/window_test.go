@@ -1,14 +1,12 @@
 package upstream
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"holdout/internal/engine"
 	"holdout/internal/gateway/admission"
-	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -108,11 +106,14 @@ func TestWritesThatLoggedNothingDoNotRaiseTheWindow(t *testing.T) {
 			r.Flush()
 		}
 		r.now += time.Millisecond
-		r.answerAll(engine.Reply{})
+		for n := r.Stream.sent.Head; n < r.Stream.sent.Tail; n++ {
+			r.Receive("ash/log", &wire.Replies{Stream: 1, Number: n + 1, Replies: []engine.Reply{{}}, WroteLittle: true})
+		}
 	}
-	var seen error
 	if commands := r.fillWindow(func() {}); commands > 8 {
-		seen = fmt.Errorf("there is room for %d commands, want 8", commands)
+		t.Errorf("there is room for %d commands, want 8", commands)
 	}
-	known.Bug(t, "repeated-load-opens-the-volume", "there is room for", seen)
+	if r.window.Opening() {
+		t.Error("a flood of them would never be shed, since the window counts as opening")
+	}
 }

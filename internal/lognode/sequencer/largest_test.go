@@ -1,10 +1,13 @@
 package sequencer
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"holdout/internal/engine"
+	"holdout/internal/format"
+	"holdout/internal/wire"
 )
 
 func TestWhatIsTooLargeForTheLinksIsRefusedAndTheRestRuns(t *testing.T) {
@@ -21,4 +24,36 @@ func TestWhatIsTooLargeForTheLinksIsRefusedAndTheRestRuns(t *testing.T) {
 	}
 	r.want(light.do("EXISTS a b c"), 1)
 	r.want(light.do("INCR n"), 2)
+}
+
+func TestAnAnswerTellsWhetherItsBatchWroteFarLessThanItsSize(t *testing.T) {
+	value := strings.Repeat("v", 1000)
+	for _, active := range []format.Version{format.Fifth, format.Sixth} {
+		r := newRig(t)
+		r.active = active
+		s := r.register()
+		for _, c := range []struct {
+			command string
+			little  bool
+		}{
+			{"SET k " + value + " NX", false},
+			{"SET k " + value + " NX", true},
+			{"SETNX k " + value, true},
+			{"SET k " + value, false},
+			{"INCR n", false},
+		} {
+			commands := []string{c.command}
+			if c.little || !strings.HasSuffix(c.command, "NX") {
+				commands = slices.Repeat(commands, 50)
+			}
+			b := s.batch(commands...)
+			r.seq.Receive(gateway, r.list(b), len(wire.Encode(b)))
+			r.step()
+			r.settle()
+			answers := r.answersTo(b)
+			if got, want := answers[len(answers)-1].WroteLittle, c.little && active >= format.Sixth; got != want {
+				t.Errorf("in format %d, %d of %.12q wrote little: %v, want %v", active, len(commands), c.command, got, want)
+			}
+		}
+	}
 }

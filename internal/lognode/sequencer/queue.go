@@ -60,6 +60,7 @@ type job struct {
 	changed    bool        // more of its commands may be ready than when they were last looked at
 	hasReady   bool        // some command was ready then, and the job has not begun
 	partAt     voting.Time // from when it may run a part that leaves commands parked
+	wrote      int         // bytes, by its parts so far
 	rewritten  int         // bytes of replies that its parts have recorded
 }
 
