@@ -1,6 +1,6 @@
 # A repeated bulk load into a thin link can stop a gateway's other writes
 
-[Windows of bytes](one-flow-control.md) have replaced the volume. They have the same bug. It was listed as a limit for a while, since links this thin are under [a stated minimum](min-link-rate.md). But a thin link is an ordinary fault, so it is an open bug again.
+[Windows of bytes](one-flow-control.md) have replaced the volume. They had the same bug. It was listed as a limit for a while, since links this thin are under [a stated minimum](min-link-rate.md). But a thin link is an ordinary fault. It is **fixed in format 10.**
 
 **Who found it.** An independent model testing [the fix for a burst into a thin link](bug-thin-follower-starves-a-gateway.md).
 
@@ -8,13 +8,16 @@
 
 **Cause.** The gateway's volume takes each prompt answer as proof that the links carry the command's price. A write that changes nothing logs only its reply. So the first 4 MB open the volume, and all the new values enter the stream at once.
 
-**Still open.** No fix was built, since there was no time to test one under overload.
+**Fix.** The leader marks the answer to a batch that wrote under an eighth of its own size. Such an answer can shrink a window, and never raises it. A window that such answers fill does not count as opening, so a flood of them is shed.
 
-| option | what stands against it |
+| option | why not |
 |---|---|
-| Take no nil or error as proof | A repeated payment gets its first answer, so it would still count. And a flood of refused commands would keep the volume opening for good, so it would never be shed |
-| Have the leader tell how many bytes each batch logged | This is the likely fix, but it changes the protocol. The volume must then compare prices with logged bytes, and still shed a flood that logs nothing |
+| Take no nil or error as proof | It needs no new field, but a script or a SETNX that changes nothing gives neither |
+| Let a window grow by a multiple of the logged bytes | Growth adds up, so a long enough load would still open it |
+| Go by the logged bytes alone | A key that is written many times in one entry is logged once, so a busy key would keep the window at its start. Replaced writes therefore count |
 
-**Test.** `TestWritesThatLoggedNothingDoNotRaiseTheWindow` is expected to fail.
+**Cost.** Five bytes in such an answer. A load that changes nothing gets 512 KiB in a round trip through each of a gateway's shards, unless other writes have opened the window. A load that overwrites one key can still open it.
 
-Index: availability | a repeated bulk load into a thin link can stop a gateway's other writes
+**Tests.** `TestWritesThatLoggedNothingDoNotRaiseTheWindow` demands what it did, with the mark in its answers. `TestAnAnswerTellsWhetherItsBatchWroteFarLessThanItsSize` has the leader's side.
+
+Index: availability | a repeated bulk load into a thin link could stop a gateway's other writes
