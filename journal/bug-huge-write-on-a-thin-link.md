@@ -99,7 +99,7 @@ The demo's links have no slow start, so real TCP over long round trips is still 
 
 ## The fix that stands
 
-On release 1.4.0, the pause reached 131 s on the real programs.
+On release 1.4.0, the pause reached 131 s on the real programs. With 4 MB on links of 0.3 Mbit/s, writes now resumed 5.4 s after the leader died, and 5.2 s after a follower did. A write of 2 MB at 2 Mbit/s cost no vote, and others waited 7.6 s for it.
 
 - **After a loss, the voter [skips its backlog](bug-backlog-on-a-thin-link.md#the-fix).** It does not matter who has the write, or whether it was committed. So that one rule covers a lost follower, a lost leader and a stalled disk, where the abandoning covered only the first.
 - **With no other fault, a voter gets up to 10 s for one entry,** if its link has not failed. The release is not withheld, as it was in release 1.3.0. That had been for promise 1, and the first rule now drops the voter within 5 s of any loss.

@@ -20,4 +20,6 @@
 
 **Tests.** `TestWritesThatLoggedNothingDoNotRaiseTheWindow` demands what it did, with the mark in its answers. `TestAnAnswerTellsWhetherItsBatchWroteFarLessThanItsSize` has the leader's side.
 
+On the real programs, three voters had links of 1.1 Mbit/s, and 20,000 of 26,000 keys existed. Without the mark, 12 of six other clients' writes got UNKNOWN. With it none did in two runs, and the slowest took 6.7 s.
+
 Index: availability | a repeated bulk load into a thin link could stop a gateway's other writes
