@@ -3,6 +3,7 @@ package votingsim
 import (
 	"testing"
 
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/votingsim/prose"
 )
 
@@ -84,5 +85,18 @@ func TestWritesResumeWhenOneFollowerStallsAndAHugeWriteMustReachTheOther(t *test
 		0.1 s pass. The disk of Y stalls. 1 s passes. Within 9 s, writes resume.`))
 	if err := story.Tell(&prose.Path{}, Options{}); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// The simulated leader refuses no write for its size, so a fix of the first case needs a test of the real servers too.
+func TestAVeryThinLinkCostsNoCopyUnderTheDefaultLinkRate(t *testing.T) {
+	for rate, load := range map[string]string{"2": "1 writes of 4,000,000 bytes, 1", "0.7": "2,000 writes of 1000 bytes, 500"} {
+		story := `The cluster is down to 3 sites and three witnesses. Call one of the followers X.
+			The links from X to the sites carry %s Mbit/s. We start counting.
+			The leader takes ` + load + ` a second. 12 s pass. The voting set has changed at most 0 times.`
+		if err := tellWith(story, "5"); err != nil {
+			t.Fatal(err)
+		}
+		known.Bug(t, "very-thin-link-costs-a-copy", `"The voting set has changed at most 0 times"`, tellWith(story, rate))
 	}
 }
