@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/votingsim/prose"
 )
 
