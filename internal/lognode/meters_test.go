@@ -28,3 +28,22 @@ func TestTheExecutorsTimeCountsOnlyWhileTheLogLeads(t *testing.T) {
 		}
 	})
 }
+
+func TestAnExecutorThatWaitsForOthersIsNotFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m meters
+		m.executorIsFull()
+		for _, c := range []struct {
+			rest sequencer.Activity
+			full bool
+		}{{sequencer.AwaitingTables, true}, {sequencer.AwaitingStores, false}, {sequencer.Running, true}, {sequencer.Idle, false}} {
+			m.enter(sequencer.Running)
+			time.Sleep(600 * time.Millisecond)
+			m.enter(c.rest)
+			time.Sleep(400 * time.Millisecond)
+			if m.executorIsFull() != c.full {
+				t.Errorf("after a second of which two fifths were %v, full is not %v", c.rest, c.full)
+			}
+		}
+	})
+}

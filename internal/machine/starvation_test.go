@@ -44,6 +44,9 @@ func TestWhatCountsAsStarvation(t *testing.T) {
 					return cpuTimes{time.Duration(c.cores * passed), time.Duration(c.stolen * passed)}
 				})
 				for time.Sleep(time.Second); time.Since(began) < 5*time.Second; time.Sleep(100 * ms) {
+					if got := s.Stolen(); got > s.Percent() || c.stolen == 0 && got != 0 || c.stolen != 0 && got < c.least {
+						t.Fatalf("after %v, %d%% of its time counts as stolen", time.Since(began), got)
+					}
 					if got := s.Percent(); got < c.least || got > c.most {
 						t.Fatalf("after %v it is %d%%, and not from %d to %d", time.Since(began), got, c.least, c.most)
 					}
