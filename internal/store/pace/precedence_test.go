@@ -25,9 +25,9 @@ func TestAnUrgentFileGetsMostOfASlowDiskAndOthersStillMoveOn(t *testing.T) {
 		})), "")
 		var pieces [3]atomic.Int64
 		var writers sync.WaitGroup
-		piece := make([]byte, pieceBytes)
 		for i, category := range []vfs.DiskWriteCategory{Urgent, "flush", "merge"} {
 			writers.Go(func() {
+				piece := make([]byte, pieceBytes) // under the race detector, a file in memory scribbles on it
 				for began := time.Now(); time.Since(began) < length; pieces[i].Add(1) {
 					file, _ := files.Create(string(category), category)
 					if _, err := file.Write(piece); err != nil {
