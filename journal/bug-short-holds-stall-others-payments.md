@@ -24,8 +24,10 @@ Otherwise a gateway whose attempts are slower than the 500 ms allowance would al
 The work is bounded: 4,096 payers, and pages for 65,536 holds under way at a store. A search reads 200 holds at each store, or 4,096 if that page was full.
 A payer with more waits for the sweep as before, and so do all payers before format 10, whose stores may read such a page in one piece.
 
+**The error named the wrong cause,** a leader that did not answer in time. A gateway now knows a write that is deferred twice with no need of its own for one that waits for holds, and says so for it and for the commands that waited behind it.
+
 **A trap.** The hedger would have timed these requests with the prefetches, and taken a slow list of holds for a stalled store. They now pass it, as scans do.
 
-**Tests.** `payers_test.go` in `sequencer`.
+**Tests.** `payers_test.go` in `sequencer`, and `TestAPaymentThatIsLateForOverdueHoldsSaysSo` in `gateway`.
 
 Index: time | one client's short holds made another client's declines, and the payments behind them, fail

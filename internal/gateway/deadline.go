@@ -87,6 +87,8 @@ func (p *pipeline) fail(r *request, reason string) {
 	p.shard.touch(p)
 }
 
+const whyAwaitsHolds = "a command of this connection depends on money in holds that may have expired, and those are still being released"
+
 // whyLate names the most particular cause that is known, for the first unanswered request.
 func (p *pipeline) whyLate(late *request) string {
 	sh := p.shard
@@ -102,6 +104,9 @@ func (p *pipeline) whyLate(late *request) string {
 	}
 	if obstacle := sh.obstacle(); obstacle != "" {
 		return obstacle
+	}
+	if came := late.Deadline - sh.deadline; came < p.awaitedHolds {
+		return whyAwaitsHolds
 	}
 	return fmt.Sprintf("overload or a slow link: the leader, %s, did not answer in time", sh.router.Leader().Log.Place())
 }

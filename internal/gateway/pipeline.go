@@ -70,7 +70,8 @@ type pipeline struct {
 	scans    scans
 	previews previews
 
-	patience patience
+	patience     patience
+	awaitedHolds time.Duration // when a write was last deferred for overdue holds
 
 	held    int // memory of the requests
 	spare   int // and of the empty places in their queue

@@ -104,6 +104,8 @@ func (p *pipeline) deferred(r *request, need engine.Need) {
 	} else if r != nil && need.Total > 0 {
 		r.Need, p.usesLongNames = need, p.usesLongNames || r.Cost.Holds > 0
 		p.lengths.NoteDeferral(&r.Call, p.shard.now)
+	} else if r != nil && r.Write {
+		p.noteUndecided(r)
 	}
 	if p.shard.counts.Deferred++; r != nil && r.reading {
 		p.sendAgain(r)
@@ -114,4 +116,13 @@ func (p *pipeline) deferred(r *request, need engine.Need) {
 	}
 	p.writes = 0
 	p.rewind()
+}
+
+// noteUndecided is for a write whose deferral asks for nothing. That happens once to an EXEC whose WATCH the leader
+// has forgotten, and otherwise only while overdue holds are released.
+func (p *pipeline) noteUndecided(r *request) {
+	if r.undecided {
+		p.awaitedHolds = p.shard.now
+	}
+	r.undecided = true
 }
