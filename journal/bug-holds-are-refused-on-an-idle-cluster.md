@@ -26,6 +26,7 @@ A reply with fewer holds than COUNT says that there are no more. So a page is re
 Each is one run on three cores, where a payment alone takes about 0.08 s.
 
 **Cost.** A page that is read ahead has up to 100 more holds. While somebody pipelines HOLDS among writes, the leader copies each changed hold, and keeps up to 2 MiB of them. Before format 10 the bug remains.
+The first version read the keys of every planned step before it asked whether holds were being noted, and kept each noted name in a buffer of its own. The executor then took 9 to 24% longer in three pairs of `BenchmarkTheUsualMix`, where stages that had not changed differed by up to 18%. Without those cache misses it took 1,019 and 1,061 ns a command, against 1,072 before the fix.
 
 **Tests.** `TestAPaymentThatTouchesNoHoldLeavesHOLDSReadAhead`, `TestAHOLDSThatWasReadAheadOfAChangeIsRevised`, `TestRevisedPagesAreThoseThatAReadAtTheirConfirmationWouldGive` and `TestAConfirmationIsDeferredIfTheGatewayCouldFallShort`.
 

@@ -178,7 +178,7 @@ func (m *machine) putDecision(key []byte, d *schema.Decision, implied bool) []by
 	}
 	m.noteHoldDue(d.Due())
 	m.store(key, m.record, d.Due(), logentry.Note{Implied: implied, Free: int32(detailBytes)})
-	if d.State.Granted() {
+	if d.State.Granted() && !m.skipsHoldChange() {
 		m.noteHoldChange(key, d.From, d.State == schema.StateHeld)
 	}
 	return m.record

@@ -62,12 +62,16 @@ func (m *machine) noteOpening(key []byte) {
 	m.openedAccounts.Add(paging.RecentWrite{Hash: m.hashesOf(key).Keyed, At: m.now, EndsAt: math.MaxInt64}, key, nil)
 }
 
-// noteHoldChange follows every write of a hold that has been granted.
-func (m *machine) noteHoldChange(id, payer []byte, open bool) {
-	if m.now > m.holdsNotedUntil {
-		m.changedHolds.After = m.now
-		return
+// skipsHoldChange follows every write of a hold that has been granted. Unless it reports true, noteHoldChange must follow.
+func (m *machine) skipsHoldChange() bool {
+	if m.now <= m.holdsNotedUntil {
+		return false
 	}
+	m.changedHolds.After = m.now
+	return true
+}
+
+func (m *machine) noteHoldChange(id, payer []byte, open bool) {
 	w, record := paging.RecentWrite{Hash: m.secret.Hash(payer), At: m.now}, []byte(nil)
 	if open {
 		w.EndsAt, record = math.MaxInt64, m.changes.RecordAt(m.changes.Overlay.Find(overlayKey(m.secret, id)))

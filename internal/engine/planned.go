@@ -139,8 +139,10 @@ func (x *Executor) endPlannedHold(step *plan.Step, id overlay.Link, reply *Reply
 }
 
 func (x *Executor) notePlannedHold(step *plan.Step) {
-	keys := x.table.wanted.Keys
-	x.noteHoldChange(keys[step.Key], keys[step.From.Key], step.Kind == plan.Hold)
+	if !x.skipsHoldChange() {
+		keys := x.table.wanted.Keys
+		x.noteHoldChange(keys[step.Key], keys[step.From.Key], step.Kind == plan.Hold)
+	}
 }
 
 func (x *Executor) putHold(id overlay.Link, step *plan.Step, blanks *overlay.Hold) *overlay.Version {

@@ -20,14 +20,13 @@ type RecentWrite struct {
 
 	data      []byte // the key, and the record of an open hold
 	keyLength int
+	space     [48]byte // for the usual data, which thus costs no allocation and no further cache miss
 }
 
 const (
 	// RecentWritesKept covers half a second at 16,000 a second.
 	RecentWritesKept = 8 << 10
 	recentBytesKept  = 2 << 20
-	// A slot keeps its buffer for the next write, unless that is longer than reusedBytes.
-	reusedBytes = 256
 )
 
 func (w *RecentWrite) key() []byte    { return w.data[:w.keyLength] }
@@ -44,17 +43,15 @@ func (r *RecentWrites) Add(w RecentWrite, key, record []byte) {
 		r.ring = append(r.ring, RecentWrite{})
 	}
 	slot := &r.ring[r.count%RecentWritesKept]
-	w.data, w.keyLength = append(append(slot.data[:0], key...), record...), len(key)
 	*slot = w
+	slot.data, slot.keyLength = append(append(slot.space[:0], key...), record...), len(key)
 	r.count++
 }
 
 // remove returns the stamp of the write.
 func (r *RecentWrites) remove(number int) logclock.Time {
 	w := &r.ring[number%RecentWritesKept]
-	if r.bytes -= len(w.data); cap(w.data) > reusedBytes {
-		w.data = nil
-	}
+	r.bytes, w.data = r.bytes-len(w.data), nil
 	return w.At
 }
 
