@@ -26,7 +26,7 @@ var breaks = map[string]string{
 	"D2 D3 D24 D25": "one-racing-clock one-stepped-clock last-site-one-clock stopped-clock-expires-nothing step-back-expires-nothing",
 	"D3 D24 D25":    "stale-answers-bear-out-a-slow-clock wrong-clocks-left-alone far-clock-ends-a-hold-early",
 	"D24 D25":       "witnesses-not-asked hold-expires-early time-stays-ahead",
-	"D24":           "flood-delays-holds hold-outlives-a-recovery",
+	"D24":           "flood-delays-holds hold-outlives-a-recovery holds-are-made-faster-than-they-expire",
 	"D4":            "away-for-thousands-of-elections",
 	"D12":           "reads-hang-behind-a-cut holes-keep-a-cut-voter",
 	"D13":           "flood-costs-copies flood-and-a-dip-cost-copies",

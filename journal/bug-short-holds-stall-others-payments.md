@@ -19,10 +19,13 @@ Otherwise a gateway whose attempts are slower than the 500 ms allowance would al
 |---|---|---|
 | before, on three cores | 349 of 853 | 19 s |
 | after, on two cores of a busy machine | 0 of 1,297 | 0.6 s, and 0.4 s for a client that is never declined |
+| again | 0 of 1,112 | 1.2 s, and the same for that client |
 
 **Cost.** None while the sweep keeps up. While it is behind, a payer's first decline takes one more round trip to the stores and one to the gateway, and each store reads that payer's holds about once a second.
 The work is bounded: 4,096 payers, and pages for 65,536 holds under way at a store. A search reads 200 holds at each store, or 4,096 if that page was full.
 A payer with more waits for the sweep as before, and so do all payers before format 10, whose stores may read such a page in one piece.
+
+The backlog itself [still has no bound](bug-holds-are-made-faster-than-they-expire.md).
 
 **The error named the wrong cause,** a leader that did not answer in time. A gateway now knows a write that is deferred twice with no need of its own for one that waits for holds, and says so for it and for the commands that waited behind it.
 

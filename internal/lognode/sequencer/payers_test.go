@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/engine/schema"
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"holdout/internal/logpos"
 	"holdout/internal/wire"
 )
@@ -137,4 +139,18 @@ func TestStoresThatLackAHoldProveNothingOfItsPayer(t *testing.T) {
 		t.Fatal("the payer passes for one without an overdue hold")
 	}
 	s.want(s.insist(payment, time.Second, lost), 0)
+}
+
+func TestAPayerWithVeryManyHoldsWaitsForTheSweep(t *testing.T) {
+	const holds = 3 * manyHolds // at two stores
+	lines := []string{fmt.Sprint("OPEN dave ", holds)}
+	for i := range holds {
+		lines = append(lines, fmt.Sprintf("HOLD h%d dave bob 1 EX 86400", i))
+	}
+	s := beforeTheSweepStops(t, lines...)
+	var seen error
+	if s.insist("TRANSFER t dave bob 1", 4*TickEvery, lost).Kind == engine.KindDeferred {
+		seen = errors.New("the decline is deferred, though none of the payer's holds is due")
+	}
+	known.Bug(t, "holds-are-made-faster-than-they-expire", "is deferred", seen)
 }
