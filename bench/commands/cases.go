@@ -2,12 +2,11 @@ package main
 
 import (
 	_ "embed"
-	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"strconv"
 	"strings"
 
+	"holdout/bench/internal/cases"
 	"holdout/internal/lab/respclient"
 )
 
@@ -26,48 +25,18 @@ type benchCase struct {
 // serialPlace is as long as every serial number, so a case is encoded only once.
 const serialPlace, leastSerial = "###############", 1e14
 
-var (
-	repetition = regexp.MustCompile(`(\d+)x\(([^)]*)\)`)
-	longValue  = regexp.MustCompile(`<(\d+)>`)
-)
-
-func readCases() (cases []*benchCase) {
-	for line := range strings.Lines(caseText) {
-		if line = strings.TrimSpace(line); line == "" || strings.HasPrefix(line, "//") {
-			continue
-		}
+func readCases() (all []*benchCase) {
+	for line := range cases.Lines(caseText) {
 		c := &benchCase{serial: leastSerial + rand.Int64N(8*leastSerial)}
 		c.text, c.setup = strings.CutPrefix(line, "setup ")
 		var encoded []byte
-		for command := range strings.SplitSeq(strings.ReplaceAll(expand(c.text), "#", serialPlace), ";") {
-			if words := strings.Fields(command); len(words) > 0 {
-				c.commands, encoded = append(c.commands, words[0]), respclient.AppendCommand(encoded, words...)
-			}
+		for _, words := range cases.Commands(strings.ReplaceAll(c.text, "#", serialPlace)) {
+			c.commands, encoded = append(c.commands, words[0]), respclient.AppendCommand(encoded, words...)
 		}
 		c.parts = strings.Split(string(encoded), serialPlace)
-		cases = append(cases, c)
+		all = append(all, c)
 	}
-	return cases
-}
-
-func expand(text string) string {
-	text = repetition.ReplaceAllStringFunc(text, func(match string) string {
-		found := repetition.FindStringSubmatch(match)
-		count, _ := strconv.Atoi(found[1])
-		var all strings.Builder
-		for n := range count {
-			fmt.Fprint(&all, strings.ReplaceAll(found[2], "@", strconv.Itoa(n)), " ")
-		}
-		return all.String()
-	})
-	return longValue.ReplaceAllStringFunc(text, func(match string) string {
-		bytes, _ := strconv.Atoi(strings.Trim(match, "<>"))
-		value := make([]byte, bytes)
-		for i := range value {
-			value[i] = 'a' + byte(rand.IntN(26))
-		}
-		return string(value)
-	})
+	return all
 }
 
 // appendNext appends the commands with a new serial number.

@@ -2,4 +2,5 @@ package cores
 
 import "runtime"
 
-func allowed() []int { return firstCores(runtime.NumCPU()) }
+// Allowed gives the cores that this process may use.
+func Allowed() []int { return firstCores(runtime.NumCPU()) }

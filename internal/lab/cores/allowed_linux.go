@@ -6,7 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func allowed() (cores []int) {
+// Allowed gives the cores that this process may use.
+func Allowed() (cores []int) {
 	var set unix.CPUSet
 	if unix.SchedGetaffinity(0, &set) != nil {
 		return firstCores(runtime.NumCPU())

@@ -16,7 +16,7 @@ import (
 // Take waits until count of the cores that this process may use are free, or all of them if they are fewer.
 // A holder must not call it again, since it could wait for itself.
 func Take(count int) (release func(), err error) {
-	return take(filepath.Join(os.TempDir(), fmt.Sprint("holdout-cores-", os.Getuid())), allowed(), count)
+	return take(filepath.Join(os.TempDir(), fmt.Sprint("holdout-cores-", os.Getuid())), Allowed(), count)
 }
 
 func take(dir string, among []int, count int) (release func(), err error) {

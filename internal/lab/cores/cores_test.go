@@ -27,8 +27,8 @@ func TestNoCoreIsGivenTwiceAndAWaiterHoldsNone(t *testing.T) {
 }
 
 func TestASmallMachineGivesAllThatItHas(t *testing.T) {
-	if len(allowed()) != runtime.NumCPU() {
-		t.Errorf("the cores are %v, and Go counts %d", allowed(), runtime.NumCPU())
+	if len(Allowed()) != runtime.NumCPU() {
+		t.Errorf("the cores are %v, and Go counts %d", Allowed(), runtime.NumCPU())
 	}
 	dir := t.TempDir()
 	release, err := take(dir, []int{0, 1}, 4)

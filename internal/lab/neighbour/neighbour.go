@@ -97,8 +97,8 @@ func (a Attack) Prepare(ctx context.Context, g load.Gateway) (due time.Time, err
 	return due, nil
 }
 
-// run attacks until ctx ends. A connection that is closed on it comes back.
-func (a Attack) run(ctx context.Context, g load.Gateway) Tally {
+// Run attacks until ctx ends. A connection that is closed on it comes back.
+func (a Attack) Run(ctx context.Context, g load.Gateway) Tally {
 	var connections sync.WaitGroup
 	tallies := make([]Tally, a.Connections)
 	for i := range tallies {

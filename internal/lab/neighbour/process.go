@@ -75,6 +75,6 @@ func Serve(ctx context.Context, args []string, orders io.Reader, report io.Write
 		defer stop()
 		io.Copy(io.Discard, orders)
 	}()
-	_, err = fmt.Fprintln(report, attacks[at].run(ctx, load.Gateway{Address: args[1]}.From(host)))
+	_, err = fmt.Fprintln(report, attacks[at].Run(ctx, load.Gateway{Address: args[1]}.From(host)))
 	return err
 }
