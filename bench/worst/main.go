@@ -50,7 +50,7 @@ func main() {
 	flag.Parse()
 	chosen, err := regexp.Compile(*only)
 	check(err)
-	rows, err := readRows()
+	rows, err := readRows(rowText)
 	check(err)
 	if rows = slices.DeleteFunc(rows, func(r row) bool { return !chosen.MatchString(r.name) }); len(rows) == 0 {
 		log.Fatalf("no row matches %q", *only)

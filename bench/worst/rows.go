@@ -25,8 +25,8 @@ type row struct {
 	loads          []string
 }
 
-func readRows() (rows []row, err error) {
-	for line := range cases.Lines(rowText) {
+func readRows(text string) (rows []row, err error) {
+	for line := range cases.Lines(text) {
 		word, rest, _ := strings.Cut(line, " ")
 		if word == "row" {
 			rows = append(rows, row{name: rest, setup: "OPEN a 0 UNLIMITED; OPEN b 0;"})
@@ -61,18 +61,25 @@ type blanks struct {
 	due    time.Time
 }
 
-// script is the commands with a serial number. Those of the history are below b.rounds.
-func (b blanks) script(commands [][]string, serial int) (s neighbour.Script) {
-	fill := strings.NewReplacer("#", strconv.Itoa(serial), "%", strconv.Itoa(serial%max(b.rounds, 1)), "$cursor", b.cursor,
+// fill gives the commands with a serial number. Those of the history are below b.rounds.
+func (b blanks) fill(commands [][]string, serial int) (filled [][]string) {
+	replacer := strings.NewReplacer("#", strconv.Itoa(serial), "%", strconv.Itoa(serial%max(b.rounds, 1)), "$cursor", b.cursor,
 		"$due", fmt.Sprint(b.due.UnixMilli()), "$life", fmt.Sprint(max(int(time.Until(b.due)/time.Second), 0)+1))
 	for _, words := range commands {
 		words = slices.Clone(words)
 		for i, word := range words {
 			// Blanks stand before any long value, which would take the client's time to search.
 			if head := word[:min(len(word), 32)]; strings.ContainsAny(head, "#%$") {
-				words[i] = fill.Replace(head) + word[len(head):]
+				words[i] = replacer.Replace(head) + word[len(head):]
 			}
 		}
+		filled = append(filled, words)
+	}
+	return filled
+}
+
+func (b blanks) script(commands [][]string, serial int) (s neighbour.Script) {
+	for _, words := range b.fill(commands, serial) {
 		s = s.Add(words...)
 	}
 	return s

@@ -9,7 +9,7 @@ import (
 )
 
 func TestEveryCommandIsInTheManual(t *testing.T) {
-	for _, spec := range allSpecs() {
+	for _, spec := range AllSpecs() {
 		if _, ok := manual.Page(spec.Name); !ok {
 			t.Errorf("%s is not", spec.Name)
 		}
