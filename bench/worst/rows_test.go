@@ -21,6 +21,7 @@ import (
 var withoutRow = map[string]string{
 	"auth":      "the cluster has no users",
 	"quit":      "it ends the connection",
+	"cluster":   "it only answers with an error",
 	"import":    "it needs an importing cluster, which takes no payments",
 	"subscribe": "it only finds a gateway, and takes over the connection", "psubscribe": "likewise", "unsubscribe": "likewise", "punsubscribe": "likewise",
 }
