@@ -17,6 +17,7 @@ type Claim struct {
 	// Delay is the mean time for which its requests have lately queued, and Peak is the longest.
 	Delay, Peak time.Duration
 	Wanting     bool // it could use more
+	Urgent      bool // what it wants to send comes before other work
 }
 
 // Share is the same for all senders. The zero value bounds none.
@@ -24,6 +25,8 @@ type Share struct {
 	Rate  uint64        // in bytes a second: the most that a sender is due, or zero if it is alone or none wants more
 	Delay time.Duration // the mean of the claims', by their bytes
 	Peak  time.Duration // that of the largest claim
+	// Urgent means that some claim is. A claim that is alone does not count, since its queue may be its own.
+	Urgent bool
 }
 
 // Bytes is the window that carries the share's rate at a distance.
@@ -58,7 +61,7 @@ func Of(claims []Claim) Share {
 		return s
 	}
 	for _, c := range claims {
-		total += s.rateOf(c)
+		total, s.Urgent = total+s.rateOf(c), s.Urgent || c.Urgent && c.Wanting
 	}
 	return s.divide(claims, total)
 }

@@ -37,6 +37,14 @@ func TestAFarSenderGetsALargerWindowForTheSameRate(t *testing.T) {
 	}
 }
 
+func TestOnlyAClaimInASharedQueueMakesTheShareUrgent(t *testing.T) {
+	urgent, ownQueue := claim(500, true), claim(500, false)
+	urgent.Urgent, ownQueue.Urgent = true, true
+	if !Of([]Claim{urgent, claim(500, false)}).Urgent || Of([]Claim{urgent, {}}).Urgent || Of([]Claim{ownQueue, claim(500, true)}).Urgent {
+		t.Fail()
+	}
+}
+
 func TestASenderWithSeveralWindowsHasOneShare(t *testing.T) {
 	own := []Claim{claim(500, true), claim(300, true), claim(100, false), {}}
 	if got := Of([]Claim{Sum(own), claim(500, true)}).Among(own).Rate; got != 300 {

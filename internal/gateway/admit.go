@@ -257,6 +257,8 @@ func (sh *shard) yieldReads() {
 	least, writes := 0, &sh.gates.writes
 	if sh.paymentWaits.Standing(sh.now) || !writes.waiting.Empty() && writes.controller.Standing(sh.now) {
 		least = admission.ReadsBeside(writes.window)
+	} else if sh.waitAtGateway || sh.waitAtLeader { // this shard may have no writes to go by
+		least = max(admission.ReadsBeside(writes.window), admission.Writes.Start/4)
 	}
 	sh.gates.reads.window.GiveWay(least)
 	sh.gates.localReady.window.GiveWay(least)

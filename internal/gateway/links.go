@@ -16,16 +16,20 @@ import (
 func (s *shards) greet(now time.Duration) {
 	var callers wire.Callers
 	var claims []fairshare.Claim
+	var paymentsWait bool
 	s.each(func(sh *shard) {
 		callers, claims = callers.And(sh.census.callers), append(claims, sh.gates.writes.window.Claim(sh.now))
+		paymentsWait = paymentsWait || sh.paymentWaits.Standing(sh.now)
 	})
-	s.each(func(sh *shard) { sh.claims = claims })
+	s.each(func(sh *shard) { sh.claims, sh.waitAtGateway = claims, paymentsWait })
+	claim := fairshare.Sum(claims)
+	claim.Urgent = paymentsWait
 
 	late := s.writesAreLate()
 
 	needs, first := map[cluster.Process]uint64{}, s.all[0]
 	first.lock()
-	first.router.Greet(late, callers, fairshare.Sum(claims))
+	first.router.Greet(late, callers, claim)
 	leader := first.router.Leader().Log
 	for _, log := range first.router.HeardLogs() {
 		needs[log] = bandwidth.Need(s.traffic.Rate(), s.layout.Current().Settings.MinLinkRate)

@@ -53,6 +53,7 @@ func (m *Hello) fields(f *codec.Fields) {
 	codec.IntField(f, 6, &m.Claim.Peak)
 	codec.IntField(f, 7, &m.Claim.RoundTrip)
 	codec.BoolField(f, 8, &m.Claim.Wanting)
+	codec.BoolField(f, 9, &m.Claim.Urgent)
 }
 
 // Callers tells which hosts have lately sent small commands: none, several, or the one whose address has this hash.
@@ -110,6 +111,7 @@ func (m *Standing) fields(f *codec.Fields) {
 	codec.UintField(f, 5, &m.Share.Rate)
 	codec.IntField(f, 6, &m.Share.Delay)
 	codec.IntField(f, 7, &m.Share.Peak)
+	codec.BoolField(f, 8, &m.Share.Urgent)
 }
 
 // Roster is the last completed voting set. It decides nothing: gateways recall it
