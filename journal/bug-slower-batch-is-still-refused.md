@@ -25,6 +25,9 @@ A client that is still sending when a rule acts cannot be told from one that wil
 
 **Cost.** A client that keeps a pace for a few seconds and then stops is slowed instead of refused. The 500 groups took 22 s. Payments beside steady DBSIZEs waited 3.4 s before and after, in runs of 6 and 15 s, and none failed. Each connection takes 24 more bytes.
 
+**A later look.** Scans that are [read ahead](bug-scans-cost-a-round-trip.md) hold nothing up, and so are never shed. In format 10, batches of 100 and 400 such pairs over 4 s, and of 400 over 8 s, lost none on the demo, in one run each.
+The rule still acts on scans and large reads that are not read ahead. We found none that needs no guess. Shedding them later only moves the edge, and makes the payments behind a steady client's scans wait as much longer. Never shedding them lets those payments meet their deadline.
+
 **Test.** `TestOneSlowBatchOnAUsedConnectionIsNotRefused` fails without the fix. It used to judge the client at the instant of its last piece, when neither rule acts and no silence can have shown. It now tries both rules when they act, on that batch and four other senders.
 `TestABatchThatIsSentWithinTheDeadlineLosesNoScan` shows the scans that are still lost, and is expected to fail.
 
