@@ -26,6 +26,9 @@ The table has the poorest's part of the richest's rate in the worst period of ei
 | Add a pull towards the mean to each window's own change | 5 s | 38 to 65% | 38 to 45% | 7 to 33% | The horizons pull harder |
 | **A band round the mean, by the delay of all** | 5 s | **67 to 74%** | **52 to 67%** | about 45% | With stalls it is **59 to 63%** over 20 s |
 
+**On real programs,** a demo with six gateways was offered 120,000 writes a second on eight cores, while all logs were stopped for 90 ms in every 120. Each build ran twice, in turn, for five periods of 5 s.
+The poorest had 15 to 68% of the richest's rate before, and under half in seven periods of ten. It now has 54 to 83%. Both builds carried about 33,000 writes a second.
+
 **Fair queueing at the leader** would make shares equal with no help from the gateways, and does so for reads at the stores. It was not built. Behind a slow disk or link the queue is in the log, which has one order.
 To move it before the executor, the leader would need a window of its own, with the same difficulty of telling a queue from slow syncs.
 
