@@ -27,6 +27,7 @@ A demo ran on eight cores of a busy host, with 3.5 times 45,000 writes and 180,0
 | **the shorter horizon** | **92; 88** | 125; 115 |
 
 A pin did as well in the flood. We dropped it, because by our reckoning it lasts when it is not needed: once it is lifted, the backlog of reads makes them slow, and they are pinned again.
+At first the reads kept only that quarter, which can be 8 KiB. In the drill `neighbour/floods` on three saturated cores, a light load of reads then waited up to 4.7 s. They now keep 128 KiB, unless the writes' own queue stands.
 The usual delay was added for a gateway whose host took half its cores, where reads took 40 ms longer with no load to blame.
 
 **Tests.** `TestPaymentsKeepFourFifthsOfTheirRateBesideAFloodOfReads` keeps 91% of the payments, and 76% without the fix. `TestReadsGoOnWhilePaymentsWaitForSomethingElse` guards the other side, and `TestReadsGiveWayToPaymentsThatWaitElsewhere` the leader's word.

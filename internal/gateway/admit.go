@@ -255,9 +255,10 @@ func (p *pipeline) canWait(r *request) bool {
 // A link that is shared evenly between connections would give them half, so it is not left to their lower target alone.
 func (sh *shard) yieldReads() {
 	least, writes := 0, &sh.gates.writes
-	if sh.paymentWaits.Standing(sh.now) || !writes.waiting.Empty() && writes.controller.Standing(sh.now) {
+	if !writes.waiting.Empty() && writes.controller.Standing(sh.now) {
 		least = admission.ReadsBeside(writes.window)
-	} else if sh.waitAtGateway || sh.waitAtLeader { // this shard may have no writes to go by
+	} else if sh.paymentWaits.Standing(sh.now) || sh.waitAtGateway || sh.waitAtLeader {
+		// The shard may have few writes to go by, and so few reads are not what takes the cores.
 		least = max(admission.ReadsBeside(writes.window), admission.Writes.Start/4)
 	}
 	sh.gates.reads.window.GiveWay(least)

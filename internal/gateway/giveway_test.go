@@ -48,3 +48,18 @@ func TestReadsGiveWayToPaymentsThatWaitElsewhere(t *testing.T) {
 		})
 	}
 }
+
+func TestALightLoadOfReadsKeepsItsRoomWhileAFewPaymentsAreLate(t *testing.T) {
+	f := limitedFlood(t, 0, false)
+	reads := f.gates.reads.window
+	for _, latency := range []time.Duration{floodFloor, time.Second, time.Second, time.Second} {
+		f.now += admission.Interval / 2
+		f.paymentWaits.Note(time.Second, f.now)
+		reads.Add(1 << 10)
+		reads.Answered(1<<10, f.now-latency, f.now)
+		f.yieldReads()
+	}
+	if !givesWay(f.shard) || reads.Limit() != 128<<10 {
+		t.Errorf("reads keep a window of %d", reads.Limit())
+	}
+}
