@@ -29,7 +29,7 @@ func Restore(ctx context.Context, config process.Config, from backupfile.Source)
 	}
 	at := b.At
 	if at.Times = at.Restored(); config.Layout.Current().Format < format.Sixth {
-		at.ForkedAt, at.ForkedRetention, at.ForkMayBeLate = 0, 0, false
+		at.ForkedAt, at.ForkedUptime, at.ForkedRetention, at.ForkMayBeLate = 0, 0, 0, false
 	}
 	return Build(ctx, config, at, func(visit backupfile.Visitor) error {
 		return from.Records(ctx, config.Layout.Current().PartitionsOf(config.Self), visit)

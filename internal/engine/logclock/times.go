@@ -30,9 +30,10 @@ type Times struct {
 	FirstFork uint64 `json:"first_fork,omitempty"`
 	LastFork  uint64 `json:"last_fork,omitempty"`
 
-	// ForkedAt is the Time from which a fork has given up writes, and ForkedRetention was the IDRetention then.
+	// ForkedAt is the Time from which a fork has given up writes, and the next two were the Uptime and the IDRetention then.
 	// They are zero once expiry is resumed, and before format.Sixth.
 	ForkedAt        Time          `json:"forked_at,omitempty"`
+	ForkedUptime    Uptime        `json:"forked_uptime,omitempty"`
 	ForkedRetention time.Duration `json:"forked_retention,omitempty"`
 	// ForkMayBeLate means that the time since ForkedAt may have passed with no history at all: in a backup, or because ForkedAt is unknown.
 	ForkMayBeLate bool `json:"fork_may_be_late,omitempty"`
@@ -91,6 +92,7 @@ func (t *Times) fields(f *codec.Fields) {
 	codec.IntField(f, 22, &t.Revived.Horizon)
 	codec.UintField(f, 23, &t.Revived.AllBelow)
 	codec.BoolField(f, 24, &t.ForkMayBeLate)
+	codec.IntField(f, 25, &t.ForkedUptime)
 }
 
 // Revived describes the ids that a lost history may have forgotten, and that going back has made known again.
@@ -159,7 +161,9 @@ func (t Times) JoinedWith(earlier Times) Times {
 // Restored gives the times at which a new cluster starts from a backup that has these.
 func (t Times) Restored() Times {
 	t.ExpiryPaused, t.ForkMayBeLate, t.Era = true, true, 0
-	t.ForkedAt, t.ForkedRetention = cmp.Or(t.ForkedAt, t.Time), cmp.Or(t.ForkedRetention, t.IDRetention)
+	if t.ForkedAt == 0 {
+		t.ForkedAt, t.ForkedUptime, t.ForkedRetention = t.Time, t.Uptime, t.IDRetention
+	}
 	t.FirstFork, t.LastFork = ForksAfter(t.FirstFork, t.Postings)
 	return t
 }
