@@ -35,6 +35,9 @@ A model made these runs on four busy cores. Each is one run, with the cap at abo
 | all parts, with five sites capped alike | 0.5 to 1 s, and no vote or lead changed |
 | the final code on eight cores: five sites at 40,000 writes a second with 1.6 MiB/s; one at 60,000 with 38 operations a second | 0.25 s; none. No read stopped |
 
+[On separate machines](slow-parts-on-separate-machines.md) at the peak, one trial had no time without an answer in either case. It carried 51,000 writes a second with 6 MiB/s at every store, and 99,000 with 15 MiB/s at one store of the last site.
+The earlier code had carried 43,000 and 133,000 in its bursts. We did not trace the second difference.
+
 **A rule that lost.** The first estimate of the redo log's speed was the bytes of the last round over its time. It passed the runs above. But a model of syncs that take 500 ms, on a disk with bytes to spare, fell to 3% of the load:
 a small round takes as long as a large one, so it lowers the estimate, which makes the next round smaller still. [The estimate](../internal/store/db/redospeed.go) now takes the last round's length for latency, and falls quickly only for time beyond that.
 

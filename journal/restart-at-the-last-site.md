@@ -59,7 +59,7 @@ The page cache was warm in every run. After a loss of power the table is filled 
 
 ## Reads while the table fills
 
-With 40 million accounts on separate machines, reads were up to 10 s late in one trial and 3.2 s in another. In the first, the store had no idle core for 10 s, its host took up to two of its six, and it read under 25 MB/s from its disk. So cores were the limit.
+With 40 million accounts on separate machines, reads were up to 10 s late in one trial, and 3.2 and 2.0 s in two later ones, with no change to the filling. In the first, the store had no idle core for 10 s, its host took up to two of its six, and it read under 25 MB/s from its disk. So cores were the limit.
 One run of `bench/restart` showed the same with 20 million accounts in one store on three cores, at half of the peak. Reads ran at a tenth to a quarter of their rate for 3.5 s after the replay, and were up to 6.2 s late.
 
 | of the store's CPU in its first 6 s | |
