@@ -30,6 +30,8 @@ A site that was handed the lead is not judged so for 10 s, since the backlog is 
 
 **What a small load does not show.** At 0.8 MB/s the old rules passed the same story. The windows start at 512 KiB, so they never bind, the queue stands at the disk, and it soon counts as stalled. The story needed values of 8 KB.
 
+**The window for thin links brought it back.** That window holds writes to what each voter has been taking. So the old leader's disk still set the pace as a follower's, and writes waited up to 3.5 s. It also counted a slow leader's own unsynced bytes against its follower. It now applies to no slow disk.
+
 **Not covered.** Cores that a quota or another process takes still count only from a half. No real host has been made to steal cores on demand, so that rule has run only against a model of the executor.
 
 **Cost.** One sum for each host and tick. A disk that is capped within 10 s of a handover is seen by its mean, after 2.5 s, or once those 10 s are over.

@@ -158,7 +158,8 @@ func (n *Node) Room() (room Room) {
 func (n *Node) roomAt(h quorum.Host) Room {
 	l, lacks, window := n.lead, n.missingBytes(h), n.cfg.Timing.Backlog()
 	var large uint64
-	if lacks > firstWindow && n.goesByLoad() {
+	// That window is for a link. If a slow disk is what the bytes wait for, it would hold the cluster to that disk's pace.
+	if lacks > firstWindow && n.goesByLoad() && n.late.Slow[h] == 0 && n.AwaitedSyncs() == 0 {
 		window = min(window, n.window(h))
 		if l.reached(h) < l.large.index && n.measured.Capacity[h].Out == 0 { // small writes may follow it, unless the link is full
 			large = l.large.bytes
