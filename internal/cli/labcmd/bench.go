@@ -75,6 +75,9 @@ give runs that overlap a --prefix each. An interrupt ends the load early, and st
 	// journal/load-generator.md.
 	flags.BoolVar(&quiet, "quiet", false, "show no progress")
 	AddLoadFlags(cmd, &options)
+	cmd.Flags().Float64Var(&options.LongHolds, "long-holds", 0, "share of captured or released holds that first stay open for up to --longest-wait")
+	cmd.Flags().Float64Var(&options.Refunds, "refunds", 0, "share of transfers that are refunded, after up to --longest-wait")
+	cmd.Flags().DurationVar(&options.LongestWait, "longest-wait", 0, "the longest that a long hold stays open, or that a refund waits; both need it")
 	cmd.MarkFlagsMutuallyExclusive("dir", "gateway")
 	return cmd
 }
