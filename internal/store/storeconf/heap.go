@@ -1,6 +1,7 @@
 package storeconf
 
 import (
+	"fmt"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -22,6 +23,25 @@ func LimitHeap(memoryBytes int64) {
 		share += 2 * b.Cache // what it evicts is garbage
 	}
 	limitAfterEachCollection(share)
+	trimAfterEachCollection(memoryBytes, residentBytes, trimMalloc)
+}
+
+// trimAfterEachCollection trims only a store that has reached into its reserve, since Pebble cannot allocate meanwhile.
+// Collections are frequent whenever the store is busy and its heap is full.
+func trimAfterEachCollection(memoryBytes int64, resident func() int64, trim func()) {
+	if resident() > memoryBytes-reserveBytes(memoryBytes) {
+		trim()
+	}
+	runtime.AddCleanup(new([32]byte), func(struct{}) { trimAfterEachCollection(memoryBytes, resident, trim) }, struct{}{})
+}
+
+// residentBytes is 0 where there is no /proc, and so no glibc to trim.
+func residentBytes() int64 {
+	var size, pages int64
+	if text, err := os.ReadFile("/proc/self/statm"); err == nil {
+		fmt.Sscan(string(text), &size, &pages)
+	}
+	return pages * int64(os.Getpagesize())
 }
 
 func limitAfterEachCollection(share int64) {

@@ -3,6 +3,7 @@ package storeconf
 import (
 	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -22,4 +23,23 @@ func TestAFullHeapKeepsRoomForGarbageAndThenItsShare(t *testing.T) {
 	awaitLimit("with its share in use", func(limit int64) bool { return limit >= share+share/8 })
 	runtime.KeepAlive(lists)
 	awaitLimit("with little in use", func(limit int64) bool { return limit == share })
+}
+
+func TestMallocIsTrimmedOnlyOnceTheStoreReachesIntoItsReserve(t *testing.T) {
+	const memory = 256 << 20
+	var resident, looks, trims atomic.Int64
+	collectUntil := func(what string, count *atomic.Int64) {
+		for began := time.Now(); count.Load() < 3; time.Sleep(time.Millisecond) {
+			if runtime.GC(); time.Since(began) > time.Minute {
+				t.Fatalf("after a minute of collections there were %d %s", count.Load(), what)
+			}
+		}
+	}
+	resident.Store(memory - reserveBytes(memory))
+	trimAfterEachCollection(memory, func() int64 { looks.Add(1); return resident.Load() }, func() { trimMalloc(); trims.Add(1) })
+	if collectUntil("looks", &looks); trims.Load() > 0 {
+		t.Error("a store within its shares was trimmed")
+	}
+	resident.Add(1)
+	collectUntil("trims", &trims)
 }

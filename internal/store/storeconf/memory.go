@@ -26,7 +26,7 @@ const (
 	programBytes = 56 << 20
 	// leastCachesBytes is what the caches keep where the above would leave them
 	// nothing. So a budget below 256 MiB is not kept.
-	leastCachesBytes = 96 << 20
+	leastCachesBytes = 80 << 20
 	// leastPebbleBytes leaves room for blocks beside the memtables that reads have pinned.
 	// Tiny ones come and go within a read; with no room left, reads slow down and pin still more.
 	leastPebbleBytes = 8 << 20
@@ -35,10 +35,14 @@ const (
 	keptPebbleBytes = 128 << 20
 )
 
-// DivideMemory leaves a thirty-second unspent, for what malloc cannot give back.
+// reserveBytes is left unspent, for what malloc has not given back and for a heap that is over its share. Both grow with the size of
+// records and messages, so a small store needs nearly as much as one of 1 GiB. See journal/bug-a-mixed-flood-passes-the-stores-memory.md.
+func reserveBytes(memoryBytes int64) int64 { return max(memoryBytes/32, 24<<20) }
+
+// DivideMemory spends all but reserveBytes.
 func DivideMemory(memoryBytes int64) Budget {
 	heap := max(memoryBytes/4, minHeapBytes)
-	caches := max(memoryBytes-heap-programBytes-memoryBytes/32, min(memoryBytes*3/4, leastCachesBytes))
+	caches := max(memoryBytes-heap-programBytes-reserveBytes(memoryBytes), min(memoryBytes*3/4, leastCachesBytes))
 	twelfth := caches / 12
 	memtable := min(twelfth, 128<<20)
 	cache := max(4*twelfth-memtable, leastPebbleBytes)

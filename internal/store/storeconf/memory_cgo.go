@@ -17,7 +17,16 @@ __attribute__((constructor)) static void holdout_limit_malloc(void) {
 	mallopt(M_TRIM_THRESHOLD, 8 << 20);
 #endif
 }
+
+static void holdout_trim_malloc(void) {
+#ifdef __GLIBC__
+	malloc_trim(0);
+#endif
+}
 */
 import "C"
 
 const pebbleIsOnHeap = false
+
+// trimMalloc gives back the free pages between blocks that are in use. By itself, glibc gives back only those at an arena's end.
+func trimMalloc() { C.holdout_trim_malloc() }

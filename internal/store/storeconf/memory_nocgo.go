@@ -3,3 +3,5 @@
 package storeconf
 
 const pebbleIsOnHeap = true
+
+func trimMalloc() {}

@@ -10,3 +10,11 @@ func TestTheSharesOfMemoryLeaveRoomForTheProgram(t *testing.T) {
 		}
 	}
 }
+
+// A mixed flood took the smallest store that far past its shares, even with malloc trimmed.
+func TestEvenTheSmallestStoreKeepsAReserve(t *testing.T) {
+	const memory, excess = 256 << 20, 24 << 20
+	if b := DivideMemory(memory); b.Records+b.Cache+b.IDs+b.heap+programBytes+excess > memory {
+		t.Errorf("the shares are %+v", b)
+	}
+}
