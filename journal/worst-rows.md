@@ -68,7 +68,7 @@ We ran it three times on an otherwise idle virtual machine with 32 AMD EPYC core
 | refunds outlast their ids | 27 / 27 | 0.4 | 140 / 160 | 305 | 244 | 0.15 / 0.17 |
 
 - **No payment took 2 s.** WATCH came closest, and varied most: 1,178, 209 and 245 ms at size 10. That row also sends MULTIs of 60 MiB that it discards, and we have not told the two apart.
-- **One row passed the store's memory,** at both sizes and in every run. Holds with long names reached it exactly.
+- **One row passed the store's memory,** at both sizes and in every run. Holds with long names reached it exactly. [That is partly fixed](bug-a-mixed-flood-passes-the-stores-memory.md) since this table was made.
 - **Half a million holds that are due in the same second** delayed another client's hold by 2.1 to 2.8 s. The manual names that exception.
 - **No command alone did what the mix did.** The rows with one kind of record stayed within the budget, so a new kind of record belongs in the flood too.
 
