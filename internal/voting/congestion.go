@@ -185,7 +185,7 @@ func (n *Node) window(h quorum.Host) uint64 {
 func (n *Node) taken(h quorum.Host) uint64 {
 	t, link := &n.lead.timeline, n.links[h]
 	underWay := 2*queueTime + link.RoundTrip() + 2*link.disk
-	has := t.BytesUpTo(n.lead.reached(h))
+	has := n.syncedBytes(h)
 	return has - min(has, t.BytesBefore(n.awake-2*underWay))
 }
 
@@ -197,8 +197,17 @@ type largeWrite struct {
 
 // missingBytes is the bytes of this term that a site has not synced, whether or not the leader has.
 func (n *Node) missingBytes(h quorum.Host) uint64 {
-	t := &n.lead.timeline
-	return t.Total() + n.pendingBytes - t.BytesUpTo(n.lead.reached(h))
+	return n.lead.timeline.Total() + n.pendingBytes - n.syncedBytes(h)
+}
+
+// syncedBytes is those that it has. It may be ahead of the leader's disk, and so of the timeline.
+func (n *Node) syncedBytes(h quorum.Host) uint64 {
+	reached := n.lead.reached(h)
+	bytes := n.lead.timeline.BytesUpTo(reached)
+	for i := 0; i < len(n.pending) && n.pending[i].last <= reached; i++ {
+		bytes += n.pending[i].bytes
+	}
+	return bytes
 }
 
 // linksFull reports that writes need links which have a queue. If those have failed, a backlog there would
