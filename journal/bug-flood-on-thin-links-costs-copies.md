@@ -22,6 +22,8 @@ Two sites with links of 1 Mbit/s were left with one voter, and with 2 Mbit/s or 
 | 2 Mbit/s to one of five, on busy cores | Dropped after 20 s | A voter that was short of cores for a moment was held to the default. One wrong verdict lets the flood in for good. A link that shows a limit now overrules that |
 | 1.5 Mbit/s | Dropped just after a handover | A new leader counts only its own term's bytes, so a voter that was taking the old backlog seemed to take nothing |
 
+Two tests of slow disks in the cluster simulator then failed, with waits of 2.2 s. A follower that was ahead of the leader's slow disk seemed to lack what it had synced. And a follower's capped disk got the window that was meant for links.
+
 **Results,** with default settings, and three clusters on three cores. Floods of 40 s left every site voting at 5 and 10 Mbit/s to one of three, 2 to one of five, 1.5 to one of three, and 1 between two.
 At 1.2 Mbit/s to one of three, one run of two still lost that vote, probably because a reading fell under 1 Mbit/s. In three runs at 1.2 and 1.5 Mbit/s the lead moved once, to a site whose equally thin link showed no limit.
 

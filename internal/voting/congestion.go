@@ -44,11 +44,20 @@ func (n *Node) goesByLoad() bool {
 	return n.cfg.Timing.MinLinkRate == DefaultMinLinkRate && n.measured.Demand.Log < DefaultMinLinkRate
 }
 
+// pacedByLoad reports that this goes for a follower. It does not for one with a slow disk or busy cores,
+// since the allowance is for links, unless its link has lately shown a limit too.
+func (n *Node) pacedByLoad(h quorum.Host) bool {
+	if !n.goesByLoad() || n.links[h] == nil {
+		return false
+	}
+	slowDisk := !n.syncsPromptly(h) || n.late.Slow[h] != 0 || n.slowOnAverage[h].so || n.AwaitedSyncs() != 0
+	return n.awake < n.lead.peers[h].limitUntil || !slowDisk && n.starvation(h) < ShortOfCores
+}
+
 // leastRate is the bytes a second under which a follower has failed. Half of the load is what the policy asks of a voter's link.
 // A flood does not raise the load beyond that link, because of the window and the ceiling.
-// A slow disk or busy cores get no such allowance, unless the link has lately shown a limit too.
 func (n *Node) leastRate(h quorum.Host) uint64 {
-	if n.goesByLoad() && n.links[h] != nil && (n.awake < n.lead.peers[h].limitUntil || n.syncsPromptly(h) && n.starvation(h) < ShortOfCores) {
+	if n.pacedByLoad(h) {
 		return max(Trickle, n.measured.Demand.Log/2)
 	}
 	return n.cfg.Timing.ThinBelow()
@@ -106,11 +115,11 @@ func (n *Node) LogLimit() (limit uint64) {
 // carry for which writes wait. The others release a window's worth at once, which shows nothing that could be kept up.
 func (n *Node) LoadCeiling() uint64 {
 	ceiling := n.LogLimit()
-	if n.lead == nil || !n.goesByLoad() {
+	if n.lead == nil {
 		return ceiling
 	}
 	for h := range n.pacers().All() {
-		if n.missingBytes(h) > firstWindow {
+		if n.missingBytes(h) > firstWindow && n.pacedByLoad(h) {
 			rate := cmp.Or(n.measured.Capacity[h].Out, max(Trickle, n.taken(h)))
 			ceiling = min(cmp.Or(ceiling, rate), rate)
 		}
@@ -158,8 +167,7 @@ func (n *Node) Room() (room Room) {
 func (n *Node) roomAt(h quorum.Host) Room {
 	l, lacks, window := n.lead, n.missingBytes(h), n.cfg.Timing.Backlog()
 	var large uint64
-	// That window is for a link. If a slow disk is what the bytes wait for, it would hold the cluster to that disk's pace.
-	if lacks > firstWindow && n.goesByLoad() && n.late.Slow[h] == 0 && n.AwaitedSyncs() == 0 {
+	if lacks > firstWindow && n.pacedByLoad(h) {
 		window = min(window, n.window(h))
 		if l.reached(h) < l.large.index && n.measured.Capacity[h].Out == 0 { // small writes may follow it, unless the link is full
 			large = l.large.bytes
