@@ -20,6 +20,7 @@ Two sites with links of 1 Mbit/s were left with one voter, and with 2 Mbit/s or 
 | 1 Mbit/s, two sites | "the log takes 1.99" | One entry of 256 KiB took 2 s to cross, and was counted in the tick that released it. Hence the ceiling |
 | 1.5 Mbit/s to one of three | Dropped in the first second | The other two released its whole first window before its link had shown a limit. So the ceiling goes by what a voter has taken, until there is a reading |
 | 2 Mbit/s to one of five, on busy cores | Dropped after 20 s | A voter that was short of cores for a moment was held to the default. One wrong verdict lets the flood in for good. A link that shows a limit now overrules that |
+| 1 Mbit/s, two sites, on a busy disk | "writes queue for its disk, which takes 28 ms to sync" | They queued for the link. No follower's disk is now blamed for a queue while its link shows a limit |
 | 1.5 Mbit/s | Dropped just after a handover | A new leader counts only its own term's bytes, so a voter that was taking the old backlog seemed to take nothing |
 
 Two tests of slow disks in the cluster simulator then failed, with waits of 2.2 s. A follower that was ahead of the leader's slow disk seemed to lack what it had synced. And a follower's capped disk got the window that was meant for links.

@@ -107,7 +107,7 @@ func (n *Node) lateness() (late Lateness) {
 		}
 		var inTheWay quorum.HostSet
 		if n.writesQueue(lasting) {
-			inTheWay = unavoidable.Without(n.cfg.Host)
+			inTheWay = unavoidable.Without(n.cfg.Host) &^ n.limited() // behind a full link, they queue for that
 		}
 		// A leader that was handed the lead has yet to work off its predecessor's backlog. Waiting for that
 		// also spaces these moves, so that each gains more than its pause costs.
