@@ -67,20 +67,33 @@ func TestAPaymentBehindAnEXECWaitsForNoWATCH(t *testing.T) {
 
 // The first group keeps the reader waiting until all behind it have used most of their deadline.
 func TestWhatStopsTheReaderGivesWayToPaymentsUnlessItsClientIsPatient(t *testing.T) {
-	for name, obstacle := range map[string]struct{ commands, replies []string }{
-		"a WATCH":   {[]string{"WATCH n", "MULTI", "INCR n", "EXEC"}, []string{"OK", "OK", "QUEUED", "[1]"}},
-		"a setting": {[]string{"MULTI", "CLIENT SETNAME x", "INCR n", "EXEC"}, []string{"OK", "QUEUED", "QUEUED", "[OK 1]"}},
-		"a BLOCK":   {[]string{"XREAD BLOCK 1 STREAMS postings $"}, []string{"nil"}},
+	type group struct{ commands, replies []string }
+	plain := group{[]string{"WATCH k", "MULTI", "EXEC"}, []string{"OK", "OK", "[]"}}
+	// From the sixth format on, a plain EXEC does not wait for its WATCH.
+	withSetting := group{[]string{"WATCH k", "MULTI", "CLIENT SETNAME y", "EXEC"}, []string{"OK", "OK", "QUEUED", "[OK]"}}
+	watch := group{[]string{"WATCH n", "MULTI", "INCR n", "EXEC"}, []string{"OK", "OK", "QUEUED", "[1]"}}
+	setting := group{[]string{"MULTI", "CLIENT SETNAME x", "INCR n", "EXEC"}, []string{"OK", "QUEUED", "QUEUED", "[OK 1]"}}
+	block := group{[]string{"XREAD BLOCK 1 STREAMS postings $"}, []string{"nil"}}
+	for name, test := range map[string]struct {
+		active          format.Version
+		first, obstacle group
+	}{
+		"a WATCH in the fifth format":   {format.Fifth, plain, watch},
+		"a setting in the fifth format": {format.Fifth, plain, setting},
+		"a BLOCK in the fifth format":   {format.Fifth, plain, block},
+		"a setting":                     {format.Newest, withSetting, setting},
+		"a BLOCK":                       {format.Newest, withSetting, block},
 	} {
+		first, obstacle := test.first, test.obstacle
 		for _, keepsPace := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " ", keepsPace), func(t *testing.T) {
-				w := startInFormat(t, format.Fifth) // in which every EXEC waits for its WATCH
+				w := startInFormat(t, test.active)
 				c := w.connect()
 				c.send("OPEN a 1000", "OPEN b 0").expect("1", "1")
 				w.awaitWaiting(0)
 				w.direct(holdAnswers)
-				c.send(slices.Concat([]string{"WATCH k", "MULTI", "EXEC"}, obstacle.commands, []string{"TRANSFER t a b 1", "EXISTS n"})...)
-				w.awaitWaiting(2)
+				c.send(slices.Concat(first.commands, obstacle.commands, []string{"TRANSFER t a b 1", "EXISTS n"})...)
+				w.awaitWaiting(len(first.commands) - 1)
 				w.server.shards.each(func(sh *shard) {
 					for _, p := range sh.pipelines.all() {
 						if keepsPace {
@@ -90,7 +103,7 @@ func TestWhatStopsTheReaderGivesWayToPaymentsUnlessItsClientIsPatient(t *testing
 				})
 				w.jumpWithoutOutage(w.server.sessions.Limits.Deadline * 3 / 4)
 				w.release()
-				c.expect("OK", "OK", "[]")
+				c.expect(first.replies...)
 				replies := slices.Clone(obstacle.replies)
 				if keepsPace {
 					replies[len(replies)-1] = "-UNAVAILABLE overload: commands like this one..."
