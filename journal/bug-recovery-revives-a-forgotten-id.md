@@ -20,10 +20,10 @@ We had held back because each client that retries would have to know the error. 
 
 **What failed.** The first version doubted every id of a backup that is older than its retention. That breaks a promise: ids do not age in a backup, so a retry after a late restore gets its first reply. The second version spared only backups of earlier formats, and still broke it for new ones.
 
-An independent model then found two more faults on the real programs. CAPTURE and RELEASE answer their own repeats, and had no check. And in a cluster that was younger than its retention the pause counted twice, so a timely retry got the error. The log now keeps the uptime of the fork, which made the formula simpler.
+An independent model then found two more faults on the real programs. CAPTURE and RELEASE answer their own repeats, and had no check. And in a cluster that was younger than its retention the pause counted twice, so a timely retry got the error. The log now keeps the uptime of the fork, which made the formula simpler. Its third find was that a long pause made a timely restore count as a late one, so that is now settled once the cluster is writable.
 
 **What is left.** So only a RESEND is checked after such a restore, and the runbook's lookup is the guard for the rest. A cluster that died at its backup, and one that ran on for a whole retention without another, leave the same files. A recovery in format 9 is treated alike, since that format does not keep the time of a fork across a change of leader.
 
-**Tests.** `TestTheEndOfARevivedHoldIsNotTakenForARepeat`, `TestALongPauseInAYoungClusterRefusesNoTimelyRetry`, `TestAnIDThatALostHistoryHadForgottenIsNotTakenForARepeat`, `TestALossOfAWholeRetentionCastsDoubtOnOpenHoldsAndOnNothingLater`, `TestAForkWithoutATimeRefusesNoPlainRetry` and `TestABackupThatIsOlderThanTheRetentionAnswersRepeats`. `TestARESENDIsNotTakenForARepeatOfAnIDThatItsHistoryHadForgotten` had demanded the wrong answer of a plain retry, and now demands the error.
+**Tests.** `TestALongPauseDoesNotMakeARestoreALateOne`, `TestTheEndOfARevivedHoldIsNotTakenForARepeat`, `TestALongPauseInAYoungClusterRefusesNoTimelyRetry`, `TestAnIDThatALostHistoryHadForgottenIsNotTakenForARepeat`, `TestALossOfAWholeRetentionCastsDoubtOnOpenHoldsAndOnNothingLater`, `TestAForkWithoutATimeRefusesNoPlainRetry` and `TestABackupThatIsOlderThanTheRetentionAnswersRepeats`. `TestARESENDIsNotTakenForARepeatOfAnIDThatItsHistoryHadForgotten` had demanded the wrong answer of a plain retry, and now demands the error.
 
 Index: the books | after a recovery, a payment that reused an id which the lost history had forgotten was taken for a repeat
