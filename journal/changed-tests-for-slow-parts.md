@@ -34,7 +34,7 @@ An independent model, which had written none of the changes, checked every test,
 ## Two new tests failed once the fixes met
 
 `TestTheLastTwoKeepTheirVotesWhilePaymentsMeetTheirDeadline` and `TestADiskThatCapsTheRateIsWorkedAround` passed where they were written. Together with the fixes for thin links they failed in five runs of five, with waits of 2.0 to 3.5 s where 2 s are allowed.
-The first began to fail with the window that goes by the load. The rule was mended, and no limit changed. They then passed two runs of two and seven of seven.
+The first began to fail with the window that goes by the load. The rule was mended, and no limit changed. With all the fixes, each of their four cases then passed every run, of which there were four to six.
 The second one's waits differ from run to run, although its time is virtual, so one pass of it proves little.
 
 Index: how it is tested | which tests the fixes for slow parts changed, and two that were lost and restored
