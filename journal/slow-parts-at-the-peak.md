@@ -3,7 +3,7 @@
 A model ran four trials of release 1.4.0 with `bench/separate`, on the 21 machines of [where-the-time-goes](where-the-time-goes.md), with `min_link_rate` at 250 Mbit/s. Two had 40 million accounts. Two had 4 million, on disks of 8 GiB.
 In 1.28 billion requests no acknowledged write was lost, and all balances were right. A dead site cost a write 1.9 s at most. Slow parts cost far more.
 
-Later entries fix [the slow stores](bug-slow-stores-stop-everything.md) and [the copies on a full disk](bug-copies-take-the-last-room.md). When this was written, all these bugs were open. No fix has been tried for any of them, and the trials have not been repeated since the stores last changed. Each row is one run unless it says otherwise.
+Later entries fix [the slow stores](bug-slow-stores-stop-everything.md) and [the copies on a full disk](bug-copies-take-the-last-room.md). [A later trial](slow-parts-on-separate-machines.md) repeats most rows. Each row is one run unless it says otherwise.
 
 | fault | what happened | cause |
 |---|---|---|
@@ -19,4 +19,4 @@ Later entries fix [the slow stores](bug-slow-stores-stop-everything.md) and [the
 **Why only the moves of the lead have a test.** The simulators' disks delay syncs, but have no cap on bytes or operations a second, which is what these disks ran out of. Work takes no virtual time, so a replay and an overload of cores cost nothing there.
 Giving the simulated disks those two caps is the first step for the first four rows. Nobody has yet tried to simulate the last row.
 
-Index: availability | eight open bugs from slow disks, overload and restarts on separate machines
+Index: availability | eight bugs from slow disks, overload and restarts on separate machines
